@@ -24,12 +24,13 @@ from known_issue import KnownIssue
 from retired_quorum import certify
 from tallyrun._codec import U64, decode_as, encode
 from tallyrun._hashing import tree_root
-from tallyrun._limits import MAX_BLOCK_BYTES, MAX_ENDINGS, MAX_PAGE_BYTES, MAX_TRANSACTIONS
+from tallyrun._limits import MAX_NOTICE_ITEMS, MAX_PAGE_BYTES, MAX_TRANSACTIONS
 from tallyrun.envelope import id_of
 from tallyrun.proofs import CheckpointProof, EnvelopeResult
 
 PER_ENVELOPE = 8_000
 MEMORY_MIB = 512
+MAX_ENDINGS, MAX_BYTES_WITHOUT_EVENTS = 278_528, 54_198_272
 # What a JVM chooses in a container of that memory and two cores.
 SMALL_JVM = ["-Xmx128m", "-XX:+UseSerialGC", "-XX:ActiveProcessorCount=2"]
 # The heap that it chooses on a machine of 128 GiB. This collector grows alike in every run.
@@ -99,7 +100,7 @@ class LargestBlocks:
             proof = CheckpointProof((), certify(network.genesis, checkpoint, range(1)))
             self.pages[height] = b"\1" + encode(replace(block, proof=proof))
             checkpoint = replace(checkpoint, previous=checkpoint.id)
-        assert max(map(len, self.pages.values())) > 0.95 * MAX_BLOCK_BYTES
+        assert max(map(len, self.pages.values())) > 0.95 * MAX_BYTES_WITHOUT_EVENTS
 
     def envelope(self, entries: list[bytes]) -> bytes:
         """With a signature of zeros, which no follower looks at."""
@@ -156,7 +157,7 @@ def false_pages(chain: LargestBlocks) -> dict[str, bytes]:
     numbers = bytes(34) + encode(700_000, U64) + bytes(700_001)
     blocks = {
         "tiny-transactions": t.CertifiedBlock(claims, (), (junk,) * count, true.proof),
-        "empty-notices": t.CertifiedBlock((), (bytes(3),) * MAX_ENDINGS, (), true.proof),
+        "empty-notices": t.CertifiedBlock((), (bytes(4),) * MAX_NOTICE_ITEMS, (), true.proof),
         "created-ids": t.CertifiedBlock((numbers,) * (room // len(numbers)), (), (), true.proof),
     }
     stalls = {f"stall-{nth}": Unfinished(room) for nth in range(4)}

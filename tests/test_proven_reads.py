@@ -73,7 +73,7 @@ def sdks(rust: str, python: str, java: str, **others: str) -> dict[str, list[str
     return {reader: calls.split() for reader, calls in named.items() if calls}
 
 
-SENDING = "transfer instruct cancel trade sweep upkeep govern submit sign"
+SENDING = "transfer instruct cancel trade sweep upkeep govern submit sign book settle waive settler"
 TABLE = {
     "submit": Row(
         NOW,
@@ -96,9 +96,18 @@ TABLE = {
     ),
     "assets": Row(NOW, FALSE_PROOFS, sdks("assets", "", "assets", command_line="assets")),
     "ending": Row(
-        BOTH, FALSE_PROOFS, sdks("ending ending_by_id", "ending", "ending", command_line="ending")
+        BOTH,
+        FALSE_PROOFS,
+        sdks(
+            "ending ending_by_id obligation_end",
+            "ending obligation_end",
+            "ending",
+            command_line="ending",
+        ),
     ),
-    "notices": Row(BOTH, FALSE_PROOFS, sdks("notices", "notices", "notices")),
+    "notices": Row(
+        BOTH, FALSE_PROOFS, sdks("notices", "notices", "notices", command_line="notices")
+    ),
     "blocks": Row(
         BOTH, FALSE_PROOFS, sdks("blocks follow", "blocks follow", "blocks", export="export")
     ),
@@ -111,11 +120,13 @@ CELLS = [(read, reader) for read, row in TABLE.items() for reader in row.calls]
 # All else that a client offers. It asks no validator, or gives one's word and says so.
 UNPROVEN = {
     "rust": "new sign sign_with verifier committee min_height survey status unverified "
+    "pending_sides obligations elsewhere "
     "instructions list now sign_at declaration ask_around confirmation resume",
-    "python": "open close sign survey instructions unverified",
-    "java": "builder sign prove pendingOf pendingFor minHeight memory close",
+    "python": "open close sign survey instructions pending_sides obligations unverified",
+    "java": "builder sign prove pendingOf pendingFor sidesOf sidesFor obligations "
+    "minHeight memory close",
     "command_line": "devnet instructions parties mandates motions governors status pass "
-    "keys genesis config init confirm node completions help",
+    "obligations keys genesis config init confirm node completions help",
 }
 
 
@@ -320,6 +331,8 @@ class Liars:
         if forgery is FALSE_EXPIRY and (asked := re.search(r"/(\w{64})\?.*expiry=(\d+)", path)):
             subject = bytes.fromhex(asked[1]), int(asked[2])
             return 200, encode(forgery(world.retired, int(validator), *subject), Fate)
+        if route == "/v1/parties":
+            return world.forward(path, accept="application/json")
         if route == "/v1/blocks":
             path = re.sub(r"&limit=\d+", "", path) + "&limit=1"
         status, truth = world.forward(path, body)

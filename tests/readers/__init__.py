@@ -188,6 +188,9 @@ def command_line(question: Question) -> Reading:
                 command = ["assets"]
             case "ending":
                 command = ["ending", envelope.content.entries[0].transaction.id.hex()]
+            case "notices":
+                ended = envelope.content.entries[0].transaction.id.hex()
+                command = ["notices", 0, "--from", question.notice, "--id", ended]
             case "renewal":
                 receipt = shutil.copy(Path(question.genesis).with_name("receipt.json"), user.folder)
                 command = ["verify", "--renew", receipt]

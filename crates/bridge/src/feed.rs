@@ -3,14 +3,14 @@
 //! As JSON or as Java's objects, a block takes tens of times the room of its bytes. So Java takes it over
 //! in pieces of canonical bytes, and has one piece at a time unpacked.
 
-use std::{mem, ops::Range, time::Duration};
+use std::{iter, mem, ops::Range, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tallyrun_client::{Follower, NoticeFollower, UnparsedBlock};
 use tallyrun_protocol::{
-    CertifiedBlock, Checkpoint, Digest, Ending, Entry, Height, Outcome, Timestamp, api::PAGE_SIZE,
-    codec,
+    CertifiedBlock, Checkpoint, Digest, Ending, Entry, Event, Height, Outcome, PartyId, Timestamp,
+    api::PAGE_SIZE, codec,
 };
 
 use crate::{error::Error, views};
@@ -38,6 +38,7 @@ pub(crate) struct Feed {
 enum Piece {
     Transactions(Vec<Executed>),
     Endings(Height, Timestamp, Vec<Ending>),
+    Events(Height, Timestamp, Vec<(PartyId, Event)>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -108,11 +109,14 @@ impl Feed {
             })
         });
         let endings = block.notices().flat_map(|notice| notice.endings);
+        let events =
+            block.notices().flat_map(|notice| iter::repeat(notice.member).zip(notice.events));
         json!({
             "height": height,
             "time": time,
             "transactions": self.pack_list(transactions, Piece::Transactions),
             "endings": self.pack_list(endings, |some| Piece::Endings(height, time, some)),
+            "events": self.pack_list(events, |some| Piece::Events(height, time, some)),
         })
     }
 
@@ -141,5 +145,8 @@ pub(crate) fn unpack(piece: &[u8]) -> Result<Value, Error> {
         Piece::Endings(height, time, endings) => {
             Value::from_iter(endings.iter().map(|ending| views::ending(ending, height, time)))
         }
+        Piece::Events(height, time, events) => Value::from_iter(
+            events.iter().map(|(member, event)| views::event(*member, event, height, time)),
+        ),
     })
 }

@@ -3,12 +3,14 @@
 use std::{panic::AssertUnwindSafe, sync::Arc, time::Duration};
 
 use futures::FutureExt;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use serde_json::{json, value::RawValue};
 use tallyrun_client::{Client, Listed, SignError, Signer, Verdict};
 use tallyrun_protocol::{
-    AccountId, Digest, Entry, Envelope, Height, Instruction, KeyUse, PartyId, ProvenKey,
-    api::Whose, codec,
+    AccountId, DatedInstruction, Digest, DuePlace, Entry, Envelope, Height, Instruction, KeyUse,
+    Obligation, PartyId, ProvenKey,
+    api::{ObligationFilter, Whose},
+    codec,
 };
 use tokio::{sync::Mutex, task::AbortHandle, time::timeout};
 
@@ -29,23 +31,72 @@ const LEAST_SIGNING_TIME: Duration = Duration::from_secs(30);
 #[derive(Deserialize)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub(crate) enum Operation {
-    Sign { entries: Vec<Entry>, signers: Vec<Lent> },
-    Prove { signer: Lent, usage: KeyUse },
-    Trust { checkpoint: Digest },
-    Submit { envelope: Hex },
-    Lookup { envelope: Hex },
-    LookupId { id: Digest },
-    Account { id: AccountId },
+    Sign {
+        entries: Vec<Entry>,
+        signers: Vec<Lent>,
+    },
+    Prove {
+        signer: Lent,
+        usage: KeyUse,
+    },
+    Trust {
+        checkpoint: Digest,
+    },
+    Submit {
+        envelope: Hex,
+    },
+    Lookup {
+        envelope: Hex,
+    },
+    LookupId {
+        id: Digest,
+    },
+    Account {
+        id: AccountId,
+    },
     Assets {},
-    Ending { instruction: Instruction },
-    Instructions { member: PartyId, whose: Whose },
-    Item { follower: Id, nth: u64 },
+    Ending {
+        instruction: Instruction,
+    },
+    Instructions {
+        member: PartyId,
+        whose: Whose,
+    },
+    PendingSides {
+        member: PartyId,
+        whose: Whose,
+    },
+    DatedEnd {
+        instruction: DatedInstruction,
+    },
+    Obligations {
+        id: Option<Digest>,
+        member: Option<PartyId>,
+        due: Option<bool>,
+        after: Option<DuePlace>,
+    },
+    ObligationEnd {
+        obligation: Digest,
+        member: PartyId,
+    },
+    Item {
+        follower: Id,
+        nth: u64,
+    },
     Survey {},
     // These have only the canonical form.
-    Page { follower: Id },
-    EndingById { id: Digest },
-    ProofOf { height: Height },
-    Unverified { path: String },
+    Page {
+        follower: Id,
+    },
+    EndingById {
+        id: Digest,
+    },
+    ProofOf {
+        height: Height,
+    },
+    Unverified {
+        path: String,
+    },
 }
 
 /// Releasing it cancels the operation.
@@ -87,6 +138,10 @@ impl Operation {
     ) -> Result<Answer, Error> {
         let form = host.form;
         let feed = |id| host.objects.get::<Mutex<Feed>>(id);
+        let end = |id| async move {
+            let certified = client.ending_by_id(id, within).await;
+            certified.map(|certified| form.of(certified, |certified| views::end_in(&certified, id)))
+        };
         Ok(match self {
             Self::Sign { entries, signers } => {
                 let signers = Vec::from_iter(signers.into_iter().map(|signer| signer.by(host)));
@@ -130,8 +185,18 @@ impl Operation {
                 views::ending(ending, certified.height(), time).into()
             }
             Self::Instructions { member, whose } => {
-                let Listed { height, list } = client.instructions(member, whose, within).await?;
-                form.of((height, &list), |_| json!({ "height": height, "list": list }))
+                listed(form, client.instructions(member, whose, within).await?)
+            }
+            Self::PendingSides { member, whose } => {
+                listed(form, client.pending_sides(member, whose, within).await?)
+            }
+            Self::DatedEnd { instruction } => end(instruction.id()).await?,
+            Self::Obligations { id, member, due, after } => listed(
+                form,
+                client.obligations(ObligationFilter { id, member, due, after }, within).await?,
+            ),
+            Self::ObligationEnd { obligation, member } => {
+                end(Obligation::id_of_end(obligation, member)).await?
             }
             Self::Item { follower, nth } => {
                 feed(follower)?.lock().await.item(nth, within).await?.into()
@@ -150,6 +215,10 @@ impl Operation {
             }
         })
     }
+}
+
+fn listed<T: Serialize>(form: Form, Listed { height, list }: Listed<T>) -> Answer {
+    form.of((height, &list), |_| json!({ "height": height, "list": list }))
 }
 
 /// A verdict that is not known has nothing canonical.

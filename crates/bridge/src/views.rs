@@ -6,8 +6,8 @@
 use serde_json::{Value, json};
 use tallyrun_client::Verdict;
 use tallyrun_protocol::{
-    CertifiedAccount, CertifiedNotice, Checkpoint, Content, End, Ending, Envelope, Genesis, Height,
-    Notice, Timestamp,
+    CertifiedAccount, CertifiedNotice, Checkpoint, Content, Digest, End, Ending, Envelope, Event,
+    Genesis, Height, Notice, PartyId, Timestamp, What,
 };
 
 pub(crate) fn genesis(genesis: &Genesis) -> Value {
@@ -52,10 +52,39 @@ pub(crate) fn account(certified: &CertifiedAccount) -> Value {
 }
 
 pub(crate) fn notice(certified: &CertifiedNotice) -> Value {
-    let Notice { member, number, endings } = &certified.notice;
+    let Notice { member, number, endings, events } = &certified.notice;
     let Checkpoint { height, time, .. } = *certified.proof.checkpoint();
     let endings = Vec::from_iter(endings.iter().map(|it| ending(it, height, time)));
-    json!({ "member": member, "number": number, "endings": endings })
+    let events = Vec::from_iter(events.iter().map(|it| event(*member, it, height, time)));
+    json!({ "member": member, "number": number, "endings": endings, "events": events })
+}
+
+/// The event that the notice was asked for by.
+pub(crate) fn end_in(certified: &CertifiedNotice, id: Digest) -> Value {
+    let Notice { member, events, .. } = &certified.notice;
+    let end = events.iter().find(|event| event.id_of_end(*member) == Some(id));
+    let Checkpoint { height, time, .. } = *certified.proof.checkpoint();
+    event(*member, end.expect("the client has checked that"), height, time)
+}
+
+pub(crate) fn event(member: PartyId, event: &Event, height: Height, time: Timestamp) -> Value {
+    let Event { index, postings, reference, what } = event;
+    let (kind, mut view) = match *what {
+        What::Obligation { change, obligation } => (
+            "obligation_changed",
+            json!({ "change": change, "obligation": obligation, "postings": postings }),
+        ),
+        What::Instruction { end, instruction } => (
+            "instruction_ended",
+            json!({
+                "kind": end.name(), "instruction": instruction,
+                "obligation": instruction.obligation(end),
+            }),
+        ),
+    };
+    (view["member"], view["reference"]) = (json!(member), json!(reference));
+    (view["height"], view["index"], view["time"]) = (json!(height), json!(index), json!(time));
+    json!({ kind: view })
 }
 
 pub(crate) fn ending(

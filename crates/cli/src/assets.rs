@@ -7,9 +7,12 @@
 use std::{collections::HashMap, fmt, time::Duration};
 
 use anyhow::{Context, Error, Result, ensure};
-use tallyrun_protocol::{Asset, AssetId, CertifiedAssets, Genesis, Symbol, ValidatorId};
+use tallyrun_protocol::{Asset, AssetId, CertifiedAssets, Genesis, PartyId, Symbol, ValidatorId};
 
-use crate::session::Session;
+use crate::{
+    parties::{Names, Party},
+    session::Session,
+};
 
 /// How long a command waits for a list that it can do without.
 const LISTING_TIMEOUT: Duration = Duration::from_secs(3);
@@ -21,11 +24,14 @@ pub(crate) struct Assets {
     is_whole: bool,
     /// The names of the validators' seats.
     seats: Vec<String>,
+    parties: Names,
+    /// What a date of settlement without a time means, in milliseconds after midnight UTC.
+    pub settlement_time_ms: u64,
 }
 
-/// The error for a symbol that the proven list might have had.
+/// The error for a symbol or a name that the proven list might have had.
 #[derive(Debug)]
-struct Unproven(String);
+pub(crate) struct Unproven(pub String);
 
 impl fmt::Display for Unproven {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
@@ -43,7 +49,7 @@ pub(crate) struct Unit {
 impl Assets {
     pub(crate) fn of_genesis(genesis: &Genesis) -> Self {
         let seats = genesis.validators.iter().map(|validator| validator.name.clone());
-        Self::new(genesis.assets.clone(), seats.collect())
+        Self::new(genesis, genesis.assets.clone(), seats.collect())
     }
 
     /// With the assets created since the genesis, if their list is proven in time. If it is not, they
@@ -52,8 +58,8 @@ impl Assets {
         Self::within(session, LISTING_TIMEOUT).await
     }
 
-    /// The assets, and what `resolve` makes of the user's words with them. If those name a symbol that the
-    /// genesis lacks, it waits for the list as long as for any other answer.
+    /// The assets, and what `resolve` makes of the user's words with them. If those name a symbol or a party
+    /// that the genesis lacks, it waits for the lists as long as for any other answer.
     pub(crate) async fn naming<T>(
         session: &Session,
         resolve: impl AsyncFn(&Self) -> Result<T>,
@@ -61,7 +67,9 @@ impl Assets {
         let mut assets = Self::current(session).await;
         let mut resolved = resolve(&assets).await;
         if resolved.as_ref().is_err_and(|error| error.is::<Unproven>()) {
-            assets = Self::within(session, session.timeout).await;
+            let (listed, parties) =
+                tokio::join!(Self::within(session, session.timeout), Names::agreed(session));
+            assets = Self { parties, ..listed };
             resolved = resolve(&assets).await;
         }
         Ok((assets, resolved?))
@@ -74,12 +82,28 @@ impl Assets {
             listed.map_or_else(|_| session.genesis.assets.clone(), CertifiedAssets::assets);
         let committee = session.client.committee();
         let seats = committee.record().seats.iter().map(|seat| seat.name.clone());
-        Self { is_whole, ..Self::new(assets, seats.collect()) }
+        let settlement_time_ms = session.network.settlement_time.map_or(0, |time| time.ms);
+        Self {
+            is_whole,
+            settlement_time_ms,
+            ..Self::new(&session.genesis, assets, seats.collect())
+        }
     }
 
-    fn new(by_id: Vec<Asset>, seats: Vec<String>) -> Self {
+    fn new(genesis: &Genesis, by_id: Vec<Asset>, seats: Vec<String>) -> Self {
         let by_symbol = by_id.iter().zip(0..).map(|(asset, id)| (asset.symbol, AssetId(id)));
-        Self { by_symbol: by_symbol.collect(), by_id, is_whole: false, seats }
+        Self {
+            by_symbol: by_symbol.collect(),
+            by_id,
+            is_whole: false,
+            seats,
+            parties: Names::of_genesis(genesis),
+            settlement_time_ms: 0,
+        }
+    }
+
+    pub(crate) fn party(&self, party: Party) -> Result<PartyId> {
+        self.parties.id(party)
     }
 
     pub(crate) fn seat(&self, id: ValidatorId) -> String {
@@ -117,6 +141,11 @@ impl Assets {
         }
     }
 
+    /// The same, unless a currency is named.
+    pub(crate) fn currency_for(&self, security: Unit, currency: Option<&str>) -> Result<Unit> {
+        currency.map_or(Ok(self.cash_for(security)), |name| self.unit(name))
+    }
+
     pub(crate) fn with_decimals(&self, asset: AssetId) -> Unit {
         Unit { asset, decimals: self.get(asset).map(|asset| asset.decimals) }
     }
@@ -126,6 +155,11 @@ impl Assets {
     }
 
     pub(crate) fn show(&self, id: AssetId, amount: u64) -> String {
+        self.show_wide(id, amount.into())
+    }
+
+    /// What is owed can be more than any account holds.
+    pub(crate) fn show_wide(&self, id: AssetId, amount: u128) -> String {
         match self.get(id) {
             Some(Asset { symbol, decimals: 0, .. }) => format!("{amount} {symbol}"),
             Some(&Asset { symbol, decimals, .. }) => {

@@ -156,6 +156,7 @@ fn assemble(args: &Assemble, output: Output) -> Result<()> {
         network: genesis.network(),
         genesis: "genesis.json".into(),
         validators: descriptors.into_iter().map(Descriptor::listing).collect(),
+        settlement_time: None,
     };
     fs::create_dir_all(&args.out)
         .with_context(|| format!("cannot create {}", args.out.display()))?;

@@ -13,12 +13,12 @@ use anyhow::{Context, Result, ensure};
 use clap::{Subcommand, builder::TypedValueParser};
 use tallyrun_client::{Failure, Verdict};
 use tallyrun_protocol::{
-    AccountId, Credentials, Decision, Envelope, Genesis, MotionId, Parameters, PartyId, PartyName,
+    AccountId, Credentials, Decision, Envelope, Genesis, MotionId, Parameters, PartyName,
     ProvenKey, PublicKey, Quotas, Reconfiguration, Role, Timestamp, Transaction, ValidatorId,
 };
 use tokio::time::{Instant, sleep};
 
-use crate::{assets::Assets, files, session::Session, tolerance::Consent};
+use crate::{assets::Assets, files, parties::Party, session::Session, tolerance::Consent};
 
 /// Between questions to an observer that is still catching up.
 const PAUSE: Duration = Duration::from_millis(250);
@@ -48,8 +48,8 @@ enum Action {
     },
     /// Replace all of a party's quotas. `tallyrun parties` shows the present ones
     SetQuotas {
-        /// The party's id
-        party: PartyId,
+        /// The party's name or id
+        party: Party,
         /// How many accounts it may have
         #[arg(long, value_name = "N")]
         accounts: u64,
@@ -68,13 +68,13 @@ enum Action {
     },
     /// Stop a party's key and its mandates from authorising anything
     Suspend {
-        /// The party's id
-        party: PartyId,
+        /// The party's name or id
+        party: Party,
     },
     /// Lift a party's suspension
     Reinstate {
-        /// The party's id
-        party: PartyId,
+        /// The party's name or id
+        party: Party,
     },
     /// Give a newcomer a seat as an observer. The approval that reaches the threshold prints its id
     AdmitObserver {
@@ -174,7 +174,7 @@ impl Args {
         Ok(declarations)
     }
 
-    pub(crate) fn transaction(&self, genesis: &Genesis) -> Result<Transaction> {
+    pub(crate) fn transaction(&self, genesis: &Genesis, names: &Assets) -> Result<Transaction> {
         let next_epoch = |change| Decision::Reconfigure { change };
         let decision = Box::new(match self.action.clone() {
             Action::AdmitParty { name, role, proven_key: key } => {
@@ -182,10 +182,10 @@ impl Args {
             }
             Action::SetQuotas { party, accounts, holdings, assets, instructions, work_per_day } => {
                 let quotas = Quotas { accounts, holdings, assets, instructions, work_per_day };
-                Decision::SetQuotas { party, quotas }
+                Decision::SetQuotas { party: names.party(party)?, quotas }
             }
-            Action::Suspend { party } => Decision::Suspend { party },
-            Action::Reinstate { party } => Decision::Reinstate { party },
+            Action::Suspend { party } => Decision::Suspend { party: names.party(party)? },
+            Action::Reinstate { party } => Decision::Reinstate { party: names.party(party)? },
             Action::AdmitObserver { name, credentials } => {
                 let credentials = read_credentials(&credentials)?;
                 next_epoch(Reconfiguration::AdmitObserver { name, credentials })

@@ -1,21 +1,22 @@
-//! Instructions on the command line: their terms, how they are shown, and waiting for their end.
+//! Instructions on the command line: their terms, and how they are shown.
 
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use clap::builder::TypedValueParser;
-use serde::Serialize;
 use serde_json::json;
-use tallyrun_client::{ReadError, now};
+use tallyrun_client::now;
 use tallyrun_protocol::{
-    AccountId, AssetId, CertifiedNotice, Digest, End, Ending, Entry, Height, Instruction, PartyId,
-    Reference, Side, Timestamp, TradeId, Transaction,
-    api::{PendingInstruction, Whose},
+    AccountId, AssetId, Dated, Digest, Entry, Instruction, PartyId, Reference, Side, Timestamp,
+    TradeId, Transaction,
+    api::{PendingSide, Whose},
 };
 
 use crate::{
     assets::{Amount, Assets},
-    output::{self, Exit, Output, witnesses},
+    dates::SettlementDate,
+    output::{self, Output},
+    parties::Party,
     session::Session,
 };
 
@@ -35,9 +36,9 @@ pub(crate) struct Terms {
     /// Your own account
     #[arg(long)]
     account: AccountId,
-    /// The other member's party id
+    /// The other member's name or id
     #[arg(long, value_name = "MEMBER")]
-    counterparty: PartyId,
+    counterparty: Party,
     /// What both of you call the trade, in up to 52 characters. If it ends in `@` and a date, as 13 digits
     /// of milliseconds since 1970, the first side must arrive by then, and the id never settles twice
     #[arg(long, value_name = "ID")]
@@ -47,8 +48,28 @@ pub(crate) struct Terms {
     #[arg(long, value_name = "TIME", value_parser = validity)]
     valid_until: Option<Validity>,
     /// Set your own leg aside while the instruction is pending, so that nothing else can spend it
-    #[arg(long)]
+    #[arg(long, conflicts_with = "settle_on")]
     hold: bool,
+    /// When it is to settle, and not as it matches: 2027-03-01, 2027-03-01T16:00:00Z, or 13 digits of milliseconds
+    #[arg(long, value_name = "DATE", help_heading = "Settling on a date")]
+    settle_on: Option<SettlementDate>,
+    /// What the cash is paid in [default: asset 0]
+    #[arg(long, value_name = "ASSET", requires = "settle_on", help_heading = "Settling on a date")]
+    currency: Option<String>,
+    /// Add it to the net of the two accounts in this asset, currency and date. Both sides must say so
+    #[arg(long, requires = "settle_on", help_heading = "Settling on a date")]
+    net: bool,
+    /// Refuse to settle in parts
+    #[arg(
+        long,
+        requires = "settle_on",
+        conflicts_with = "net",
+        help_heading = "Settling on a date"
+    )]
+    whole: bool,
+    /// A higher one replaces your pending side of this trade, unless that is valid for longer [default: 0]
+    #[arg(long, value_name = "N", requires = "settle_on", help_heading = "Settling on a date")]
+    revision: Option<u8>,
 }
 
 #[derive(Clone, Copy)]
@@ -75,11 +96,11 @@ fn side() -> impl TypedValueParser<Value = Side> {
 }
 
 impl Terms {
-    pub(crate) async fn instruction(
+    pub(crate) async fn transaction(
         &self,
         session: &Session,
         assets: &Assets,
-    ) -> Result<Instruction> {
+    ) -> Result<Transaction> {
         let Self { side, ref amount, account, counterparty, trade, hold, .. } = *self;
         let a_day = Validity { until: now() + Timestamp::DAY_MS, is_from_now: true };
         let validity = self.valid_until.unwrap_or(a_day);
@@ -92,12 +113,14 @@ impl Terms {
         );
         let (asset, quantity) = amount.resolve(assets)?;
         let cash = self.cash.as_deref().unwrap_or("0");
-        let cash = assets.cash_for(assets.unit(&amount.asset)?).payment(cash)?;
+        let currency =
+            assets.currency_for(assets.unit(&amount.asset)?, self.currency.as_deref())?;
+        let (cash, counterparty) = (currency.payment(cash)?, assets.party(counterparty)?);
         let read = session.account(account).await?.state.account;
         let member = read.with_context(|| format!("there is no account {account}"))?.member;
         // That read may have been the first to show the governors' offset.
         let valid_until = validity.block_time(session);
-        Ok(Instruction {
+        let instruction = Instruction {
             member,
             side,
             account,
@@ -108,7 +131,18 @@ impl Terms {
             trade,
             valid_until,
             hold,
-        })
+        };
+        let Some(date) = self.settle_on else {
+            return Ok(Transaction::Instruct(instruction.into()));
+        };
+        let dated = Dated {
+            settle_at: date.block_time(assets),
+            currency: currency.asset,
+            net: self.net,
+            whole: self.whole,
+            revision: self.revision.unwrap_or(0),
+        };
+        Ok(Transaction::InstructDated(instruction.dated(dated).into()))
     }
 }
 
@@ -134,14 +168,27 @@ pub(crate) fn show_time(time: Timestamp) -> String {
         .to_string()
 }
 
-pub(crate) fn id_of(entry: &Entry) -> Option<Digest> {
-    match &entry.transaction {
-        Transaction::Instruct(instruction) => Some(instruction.id()),
-        _ => None,
+/// To the millisecond, since two sides whose dates look alike must be alike.
+pub(crate) fn show_exact_time(time: Timestamp) -> String {
+    match time.0 % 1_000 {
+        0 => show_time(time),
+        ms => show_time(time).replace('Z', &format!(".{ms:03}Z")),
     }
 }
 
-pub(crate) fn describe(instruction: &Instruction, assets: &Assets) -> String {
+pub(crate) fn id_of(entry: &Entry) -> Option<Digest> {
+    entry.transaction.instruction().map(|(instruction, dated)| id(instruction, dated))
+}
+
+fn id(instruction: &Instruction, dated: Option<&Dated>) -> Digest {
+    dated.map_or_else(|| instruction.id(), |&dated| instruction.dated(dated).id())
+}
+
+pub(crate) fn describe(
+    instruction: &Instruction,
+    dated: Option<&Dated>,
+    assets: &Assets,
+) -> String {
     let Instruction {
         member,
         side,
@@ -159,10 +206,17 @@ pub(crate) fn describe(instruction: &Instruction, assets: &Assets) -> String {
         Side::Deliver => format!("delivers {amount} from account {account} to"),
         Side::Receive => format!("receives {amount} into account {account} from"),
     };
-    let payment = match cash {
+    let currency = dated.map_or(AssetId::CASH, |dated| dated.currency);
+    let mut payment = match cash {
         0 => "free of payment".into(),
-        _ => format!("against {}", assets.show(AssetId::CASH, cash)),
+        _ => format!("against {}", assets.show(currency, cash)),
     };
+    if let Some(&Dated { settle_at, net, whole, revision, currency: _ }) = dated {
+        payment += &format!(", to settle at {}", show_exact_time(settle_at));
+        payment.extend(net.then_some(", netted"));
+        payment.extend(whole.then_some(", not in parts"));
+        payment.extend((revision > 0).then(|| format!(", revision {revision}")));
+    }
     let (hold, until) = (if hold { ", with a hold," } else { "," }, show_time(valid_until));
     format!(
         "trade {trade:?}: member {member} {movement} member {counterparty} {payment}{hold} valid until {until}"
@@ -170,8 +224,13 @@ pub(crate) fn describe(instruction: &Instruction, assets: &Assets) -> String {
 }
 
 /// One that the ledger has taken, and what its member calls it.
-fn describe_kept(instruction: &Instruction, reference: Reference, assets: &Assets) -> String {
-    let terms = describe(instruction, assets);
+pub(crate) fn describe_kept(
+    instruction: &Instruction,
+    dated: Option<&Dated>,
+    reference: Reference,
+    assets: &Assets,
+) -> String {
+    let terms = describe(instruction, dated, assets);
     if reference == Reference::default() {
         terms
     } else {
@@ -180,16 +239,16 @@ fn describe_kept(instruction: &Instruction, reference: Reference, assets: &Asset
 }
 
 pub(crate) async fn list(member: PartyId, session: &Session, output: Output) -> Result<()> {
-    let ask = |whose| session.client.instructions(member, whose, session.timeout);
+    let ask = |whose| session.client.pending_sides(member, whose, session.timeout);
     let (own, others) = tokio::try_join!(ask(Whose::Own), ask(Whose::Others))
         .context("cannot list the instructions; see `tallyrun status`")?;
     let (height, own, others) = (own.height.min(others.height), own.list, others.list);
     output::note(format!("at height {height}, as one validator says"));
     let assets = Assets::current(session).await;
-    let section = |heading: String, list: &[PendingInstruction]| {
-        let items = list.iter().map(|PendingInstruction { instruction, reference, .. }| {
-            let terms = describe_kept(instruction, *reference, &assets);
-            format!("\n  {terms}\n    instruction {}", instruction.id())
+    let section = |heading: String, list: &[PendingSide]| {
+        let items = list.iter().map(|PendingSide { instruction, reference, dated, .. }| {
+            let terms = describe_kept(instruction, dated.as_ref(), *reference, &assets);
+            format!("\n  {terms}\n    instruction {}", id(instruction, dated.as_ref()))
         });
         format!("{heading}: {}{}", list.len(), String::from_iter(items))
     };
@@ -200,67 +259,4 @@ pub(crate) async fn list(member: PartyId, session: &Session, output: Output) -> 
     );
     output.print(&json!({ "own": own, "others": others }), text);
     Ok(())
-}
-
-pub(crate) async fn wait(
-    id: Digest,
-    session: &Session,
-    assets: &Assets,
-    output: Output,
-) -> Result<Exit> {
-    match session.client.ending_by_id(id, session.timeout).await {
-        Ok(certified) => {
-            let report =
-                EndingReport::of(Some(id), certified).expect("the client has checked this");
-            output.print(&report, report.text(assets));
-            Ok(if matches!(report.ending.end, End::Settled { .. }) {
-                Exit::Done
-            } else {
-                Exit::NotSettled
-            })
-        }
-        Err(ReadError::TimedOut(failure)) => {
-            let failure = failure.map(|failure| failure.to_string());
-            let last = failure.as_ref().map(|last| format!(" (last: {last})")).unwrap_or_default();
-            let text =
-                format!("no end is known yet{last}. To go on waiting:\n  tallyrun ending {id}");
-            output.print(&json!({ "id": id, "end": null, "last_failure": failure }), text);
-            Ok(Exit::NotKnown)
-        }
-        Err(error) => Err(error.into()),
-    }
-}
-
-/// How one instruction ended. `tallyrun verify` reads the JSON back.
-#[derive(Serialize)]
-pub(crate) struct EndingReport {
-    id: Digest,
-    height: Height,
-    #[serde(flatten)]
-    ending: Ending,
-    #[serde(flatten)]
-    certified: CertifiedNotice,
-}
-
-impl EndingReport {
-    /// Without an id, it is of the notice's first instruction.
-    pub(crate) fn of(id: Option<Digest>, certified: CertifiedNotice) -> Option<Self> {
-        let mut endings = certified.notice.endings.iter();
-        let ending = *endings.find(|it| id.is_none_or(|id| it.instruction.id() == id))?;
-        Some(Self { id: ending.instruction.id(), height: certified.height(), ending, certified })
-    }
-
-    pub(crate) fn text(&self, assets: &Assets) -> String {
-        let Self { height, ending: Ending { instruction, reference, end }, certified, .. } = self;
-        let detail = match end {
-            End::Settled { index, other_account } => {
-                format!(", index {index}, with account {other_account}")
-            }
-            End::Cancelled { index } => format!(", index {index}"),
-            End::Expired => String::new(),
-        };
-        let (what, proof) =
-            (describe_kept(instruction, *reference, assets), witnesses(&certified.proof));
-        format!("{}: {what}\n  height {height}{detail}, {proof}", end.name())
-    }
 }

@@ -6,7 +6,9 @@
 mod assets;
 mod bulk;
 mod ceremony;
+mod clearing;
 mod confirmation;
+mod dates;
 mod devnet;
 mod draft;
 mod epoch;
@@ -18,7 +20,10 @@ mod keys;
 mod linked;
 mod memory;
 mod network;
+mod notices;
+mod obligations;
 mod output;
+mod parties;
 mod pass;
 mod query;
 mod registry;
@@ -26,6 +31,7 @@ mod report;
 mod review;
 mod send;
 mod session;
+mod settler;
 mod signers;
 mod tolerance;
 mod transact;
@@ -78,6 +84,7 @@ enum Command {
     Query(query::Command),
     Verify(verify::Args),
     Export(export::Args),
+    Settler(settler::Args),
     Pass(pass::Args),
     /// Make and inspect secret keys
     #[command(subcommand)]
@@ -139,6 +146,7 @@ fn run(command: Command, output: Output) -> Result<Exit> {
         Command::Query(command) => block_on(query::run(command, output)),
         Command::Verify(args) => block_on(verify::run(args, output)),
         Command::Export(args) => block_on(export::run(args, output)),
+        Command::Settler(args) => block_on(settler::run(args, output)),
         Command::Pass(args) => pass::run(args, output),
         Command::Keys(command) => keys::run(command, output),
         Command::Genesis(command) => ceremony::run(command, output),

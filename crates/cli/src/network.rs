@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tallyrun_node::genesis_file;
 use tallyrun_protocol::{Digest, Genesis};
 
-use crate::files;
+use crate::{dates::TimeOfDay, files};
 
 pub(crate) const FILE_NAME: &str = "network.json";
 
@@ -22,6 +22,9 @@ pub(crate) struct Network {
     pub genesis: PathBuf,
     /// In the order of their seats. The last to have joined may be missing.
     pub validators: Vec<Listing>,
+    /// What a date of settlement without a time means. All members' files must agree. It is midnight by default.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub settlement_time: Option<TimeOfDay>,
 }
 
 #[derive(Serialize, Deserialize)]

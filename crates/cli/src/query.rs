@@ -8,7 +8,7 @@ use futures::future::join_all;
 use serde_json::json;
 use tallyrun_client::Failure;
 use tallyrun_protocol::{
-    AccountId, Digest, Epoch, PartyId, ValidatorId,
+    AccountId, Digest, Epoch, ValidatorId,
     api::{NextProtocol, Status},
 };
 use tokio::time::timeout;
@@ -16,7 +16,10 @@ use tokio::time::timeout;
 use crate::{
     assets::Assets,
     epoch, instructions,
+    notices::{self, Awaited},
+    obligations,
     output::{Exit, Output, table},
+    parties::Party,
     registry,
     report::{AccountReport, EnvelopeReport},
     session::{Connection, Session},
@@ -43,22 +46,28 @@ pub(crate) enum Command {
         #[command(flatten)]
         connection: Connection,
     },
-    /// Wait for an instruction to end, or find out how it did, with proof
+    /// Wait for an instruction or an obligation to end, or find out how it did, with proof
     ///
-    /// Exits with 0 if it settled, 3 if it was cancelled or expired, and 6 if it has not ended in time.
+    /// Exits with 0 if it settled, 3 if it ended in another way, and 6 if it has not ended in time. A dated
+    /// instruction that matches is followed to the end of its obligation.
     Ending {
-        /// The instruction's id, as `instruct` and `instructions` print it
+        /// The instruction's id, as `instruct` and `instructions` print it, or the obligation's
         id: Digest,
+        /// For an obligation: the member whose notice you want, by name or id
+        #[arg(long)]
+        member: Option<Party>,
         #[command(flatten)]
         connection: Connection,
     },
     /// List a member's pending instructions and those that wait for it, as one validator says
     Instructions {
-        /// The member's party id
-        member: PartyId,
+        /// The member's name or id
+        member: Party,
         #[command(flatten)]
         connection: Connection,
     },
+    Obligations(obligations::Args),
+    Notices(notices::Args),
     /// List the assets
     Assets(Connection),
     /// List the parties, with how much of each quota they have used, as one validator says
@@ -104,14 +113,20 @@ pub(crate) async fn run(command: Command, output: Output) -> Result<Exit> {
             output.print(&report, report.text(&Assets::of_genesis(&session.genesis)));
             return Ok(report.exit());
         }
-        Command::Ending { id, connection } => {
+        Command::Ending { id, member, connection } => {
             let session = connection.open()?;
-            return instructions::wait(id, &session, &Assets::current(&session).await, output)
+            let member = Party::id_if_given(member, &session).await?;
+            let awaited =
+                member.map_or(Awaited::Instruction(id), |member| Awaited::Obligation(id, member));
+            return notices::wait(awaited, &session, &Assets::current(&session).await, output)
                 .await;
         }
         Command::Instructions { member, connection } => {
-            instructions::list(member, &connection.open()?, output).await?;
+            let session = connection.open()?;
+            instructions::list(member.id(&session).await?, &session, output).await?;
         }
+        Command::Obligations(args) => obligations::run(args, output).await?,
+        Command::Notices(args) => notices::run(args, output).await?,
         Command::Epoch { trust, wait_for, connection } => {
             epoch::show(&connection, trust, wait_for, output).await?;
         }

@@ -1,16 +1,19 @@
 //! Lists the parties, their mandates, the governors and their motions, on the word of one validator.
 
+use std::collections::HashMap;
+
 use anyhow::{Context, Result};
 use serde::de::DeserializeOwned;
 use serde_json::json;
 use tallyrun_client::Listed;
 use tallyrun_protocol::{
-    AssetId, Governors, Motion,
+    Appointment, AssetId, Governors, Motion,
     api::{MandateStatus, PartyStatus},
 };
 
 use crate::{
     assets::Assets,
+    clearing::describe_powers,
     govern,
     instructions::show_time,
     output::{self, Output, table},
@@ -54,9 +57,14 @@ pub(crate) async fn parties(session: &Session, output: Output) -> Result<()> {
 
 pub(crate) async fn mandates(session: &Session, output: Output) -> Result<()> {
     let parties: Vec<PartyStatus> = announce(session, "parties").await?;
+    let appointments: Vec<Appointment> = listed(session, "appointments").await?.list;
+    let appointments = HashMap::<_, _>::from_iter(
+        appointments.into_iter().map(|given| ((given.member.0 as usize, given.venue), given)),
+    );
     let assets = Assets::of_genesis(&session.genesis);
-    let mut rows =
-        vec![["MEMBER", "VENUE", "CASH TODAY", "UNITS TODAY", "UNTIL"].map(String::from)];
+    let mut rows = vec![
+        ["MEMBER", "VENUE", "CASH TODAY", "UNITS TODAY", "UNTIL", "APPOINTED TO"].map(String::from),
+    ];
     let named =
         |id: usize| parties.get(id).map_or(id.to_string(), |party| format!("{id} {}", party.name));
     let mut all = Vec::new();
@@ -68,8 +76,11 @@ pub(crate) async fn mandates(session: &Session, output: Output) -> Result<()> {
             let units = limits.units_per_day.map(|it| format!("{units_today} of {it}"));
             let [cash, units] = [cash, units].map(|it| it.unwrap_or("unlimited".into()));
             let until = limits.until.map_or("revoked".into(), show_time);
-            rows.push([named(member), named(venue.0 as usize), cash, units, until]);
-            all.push(json!({ "member": member, "mandate": mandate }));
+            let appointment = appointments.get(&(member, venue));
+            let powers =
+                appointment.map(|&given| describe_powers(given, &assets)).unwrap_or_default();
+            rows.push([named(member), named(venue.0 as usize), cash, units, until, powers]);
+            all.push(json!({ "member": member, "mandate": mandate, "appointment": appointment }));
         }
     }
     output.print(&all, table(&rows));

@@ -3,13 +3,13 @@
 use serde::Serialize;
 use tallyrun_client::Verdict;
 use tallyrun_protocol::{
-    Account, AccountId, AssetId, CertifiedAccount, CertifiedResult, Digest, Envelope, Height,
-    Holding, Outcome, Timestamp, Transaction, api::Problem,
+    Account, AccountId, Appointment, AssetId, CertifiedAccount, CertifiedResult, Digest, Envelope,
+    Height, Holding, Outcome, Timestamp, Transaction, api::Problem,
 };
 
 use crate::{
     assets::Assets,
-    govern, instructions,
+    clearing, govern, instructions,
     output::{Exit, witnesses},
 };
 
@@ -28,6 +28,9 @@ pub(crate) struct EnvelopeReport {
     /// The ids of the envelope's instructions, in order.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     instructions: Vec<Digest>,
+    /// Those of the nets that it books into.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    nets: Vec<Digest>,
     #[serde(flatten)]
     verdict: Verdict,
 }
@@ -48,7 +51,13 @@ impl EnvelopeReport {
         let expiry = report.summary.is_none().then_some(envelope.content().expiry);
         let instructions =
             envelope.content().entries.iter().filter_map(instructions::id_of).collect();
-        Self { expiry, envelope: Some(envelope), instructions, ..report }
+        let nets = Vec::from_iter(envelope.content().entries.iter().filter_map(|entry| {
+            match &entry.transaction {
+                Transaction::Book(booking) => Some(booking.net()),
+                _ => None,
+            }
+        }));
+        Self { expiry, envelope: Some(envelope), instructions, nets, ..report }
     }
 
     pub(crate) fn of_id(id: Digest, verdict: Verdict) -> Self {
@@ -71,7 +80,17 @@ impl EnvelopeReport {
             _ => None,
         };
         let (expiry, envelope, instructions) = (None, None, Vec::new());
-        Self { id, fate, summary, refusal, expiry, envelope, instructions, verdict }
+        Self {
+            id,
+            fate,
+            summary,
+            refusal,
+            expiry,
+            envelope,
+            instructions,
+            nets: Vec::new(),
+            verdict,
+        }
     }
 
     pub(crate) fn exit(&self) -> Exit {
@@ -115,6 +134,7 @@ impl EnvelopeReport {
         }
         lines.extend(result.created.iter().map(|id| format!("  new id {id}")));
         lines.extend(self.instructions.iter().map(|id| format!("  instruction {id}")));
+        lines.extend(self.nets.iter().map(|id| format!("  obligation {id}")));
         let (height, index) = (certified.height(), result.first_index);
         lines.push(format!("  height {height}, index {index}, {}", witnesses(&certified.proof)));
         lines.join("\n")
@@ -183,7 +203,19 @@ pub(crate) fn describe(transaction: &Transaction, assets: &Assets) -> String {
         Sweep { from, to, asset } => {
             format!("all {} from account {from} to account {to}", assets.name(asset))
         }
-        Instruct(ref instruction) => instructions::describe(instruction, assets),
+        Instruct(ref instruction) => instructions::describe(instruction, None, assets),
+        InstructDated(ref side) => {
+            instructions::describe(&side.instruction, Some(&side.dated), assets)
+        }
+        Book(ref booking) => clearing::describe_booking(booking, assets),
+        Settle(ref set) => clearing::describe_set(set),
+        Waive(ref waiver) => clearing::describe_waiver(waiver),
+        Appoint(appointment @ Appointment { member, venue, .. }) => {
+            format!(
+                "let venue {venue} {} for member {member}",
+                clearing::describe_powers(appointment, assets)
+            )
+        }
         Cancel(ref it) => format!(
             "cancel member {}'s instruction for trade {:?} with member {}",
             it.member, it.trade, it.counterparty

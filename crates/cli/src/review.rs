@@ -5,7 +5,7 @@
 //! shown. Each entry is shown twice: as a sentence, and whole as it is serialised, which no field
 //! can miss, because the same serialisation is what gets signed.
 
-use tallyrun_protocol::{Content, Signature, Timestamp, Transaction, printable};
+use tallyrun_protocol::{Content, NewMark, Signature, Timestamp, Transaction, printable};
 
 use crate::{assets::Assets, report::describe};
 
@@ -62,6 +62,16 @@ fn caveat(transaction: &Transaction) -> Option<&'static str> {
     use Transaction::*;
     match transaction {
         Instruct(_) => Some("this instruction may only become pending, and then be cancelled"),
+        InstructDated(_) => Some(
+            "this instruction may only become pending, and even if it is matched nothing moves now",
+        ),
+        Book(_) => {
+            Some("this trade is only matched, so nothing moves now, and it may fail on its date")
+        }
+        Waive(waiver) if matches!(waiver.mark, NewMark::Waived { last: true, .. }) => None,
+        Waive(_) => Some("this mark ends the obligation only together with the other member's"),
+        Settle(_) => Some("this moves what remains of its obligations, which may be less by then"),
+        Appoint(_) => None,
         Sweep { .. } => Some("this sweep moves nothing if its account has been emptied first"),
         Propose { .. } | Approve { .. } => Some("this motion may only stay open, and never pass"),
         Transfer { .. } | Trade { .. } | Cancel(_) | Issue { .. } | Redeem { .. } => None,

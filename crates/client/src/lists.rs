@@ -9,7 +9,7 @@ use std::time::Duration;
 use serde::de::DeserializeOwned;
 use tallyrun_protocol::{
     AccountId, Height, PartyId,
-    api::{PendingInstruction, Whose},
+    api::{ListedObligation, ObligationFilter, PendingInstruction, PendingSide, Whose},
 };
 
 use crate::{Client, Failure, ReadError, read::OPEN_PAGES};
@@ -25,7 +25,7 @@ pub struct Listed<T> {
 }
 
 impl Client {
-    /// The member's pending instructions, or those that wait for it, oldest first. The height is that of
+    /// The member's pending instructions without a date, or those that wait for it, oldest first. The height is that of
     /// the first thousand, and later ones may be of a later state. A list of over 100,000 is not taken.
     ///
     /// This is the word of whichever validator answers, and is not proven. Nothing needs to rest on
@@ -36,8 +36,45 @@ impl Client {
         whose: Whose,
         within: Duration,
     ) -> Result<Listed<Vec<PendingInstruction>>, ReadError> {
+        let Listed { height, list } = self.pending(member, (whose, false), within).await?;
+        Ok(Listed { height, list: list.iter().map(|side| side.split().0).collect() })
+    }
+
+    /// The same, with the dated ones.
+    pub async fn pending_sides(
+        &self,
+        member: PartyId,
+        whose: Whose,
+        within: Duration,
+    ) -> Result<Listed<Vec<PendingSide>>, ReadError> {
+        self.pending(member, (whose, true), within).await
+    }
+
+    /// One page of the obligations that have not ended, on the word of whichever validator answers. One of
+    /// [`ListedObligation::PAGE`] may have more after it: ask again `after` the last one's place.
+    ///
+    /// What is proven is the events in a member's [notices](Self::notices).
+    pub async fn obligations(
+        &self,
+        filter: ObligationFilter,
+        within: Duration,
+    ) -> Result<Listed<Vec<ListedObligation>>, ReadError> {
+        let ask = |validator, min_height| async move {
+            let listed = self.ask_obligations(validator, filter, min_height).await?;
+            self.have_proven(validator, listed.height).await?;
+            Ok(listed)
+        };
+        self.read_state(Height(0), OPEN_PAGES, within, ask).await
+    }
+
+    async fn pending(
+        &self,
+        member: PartyId,
+        whose: (Whose, bool),
+        within: Duration,
+    ) -> Result<Listed<Vec<PendingSide>>, ReadError> {
         let ask = |validator, mut min_height| async move {
-            let (mut list, mut first) = (Vec::<PendingInstruction>::new(), None);
+            let (mut list, mut first) = (Vec::<PendingSide>::new(), None);
             loop {
                 let from = list.last().map_or((Height(0), 0), |it| (it.height, it.index + 1));
                 let page =

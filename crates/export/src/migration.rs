@@ -8,9 +8,10 @@ use crate::{Database, Error};
 
 /// That of release 0.3.0.
 const OLDEST_FORMAT: i32 = 10;
-/// The SQL that leads from each format to the next, from the oldest on. `schema.sql` and `views.sql` are
-/// always of the newest, so a change to them needs a step here. A step that was released never changes.
-pub(crate) const STEPS: &[&str] = &[];
+/// The SQL that leads from each format to the next, from the oldest on. A new database gets `schema.sql`
+/// and then all of them. `views.sql` is always of the newest format, and is run after any step. A step that was
+/// released never changes.
+pub(crate) const STEPS: &[&str] = &[include_str!("clearing.sql")];
 pub(crate) const FORMAT: i32 = OLDEST_FORMAT + STEPS.len() as i32;
 
 /// Keeps two exporters from both finding the database empty, or old.
@@ -58,13 +59,14 @@ mod tests {
 
     #[test]
     fn the_tables_and_views_change_only_with_the_format() {
-        let lines = [include_str!("schema.sql"), include_str!("views.sql")].map(str::lines);
-        let statements = lines.into_iter().flatten().filter(|line| !line.trim().starts_with("--"));
+        let files = [&[include_str!("schema.sql"), include_str!("views.sql")], STEPS].concat();
+        let statements =
+            files.into_iter().flat_map(str::lines).filter(|line| !line.trim().starts_with("--"));
         let words = Vec::from_iter(statements.flat_map(str::split_whitespace));
         let digest = Digest::of("export-format", &words).to_string();
         assert_eq!(
             (FORMAT, &digest[..16]),
-            (10, "33e2b0442b22d219"),
+            (11, "c582aea8263ee613"),
             "add a step, and then pin both anew"
         );
     }

@@ -8,7 +8,8 @@
 use std::collections::HashSet;
 
 use tallyrun_protocol::{
-    AccountId, CertifiedBlock, End, Legs, Outcome, PartyId, PublicKey, TradeId, Transaction,
+    AccountId, CertifiedBlock, DatedEnd, End, Event, Legs, Outcome, PartyId, PublicKey, TradeId,
+    Transaction,
 };
 
 use crate::{
@@ -18,11 +19,16 @@ use crate::{
 };
 
 const UNANSWERED: &str = "
-    SELECT counterparty, trade FROM open_instructions AS own
+    SELECT counterparty, trade FROM (
+        SELECT member, counterparty, trade, height, index FROM open_instructions
+    UNION ALL
+        SELECT member, counterparty, trade, height, index FROM written_dated_instructions
+        WHERE status = 'pending') AS own
     WHERE member = $1 AND NOT EXISTS (
         SELECT FROM transactions AS answer
         WHERE (answer.trade, answer.member, answer.counterparty) = (own.trade, own.counterparty, $1)
-          AND (answer.height, answer.index) > (own.height, own.index) AND kind = 'instruct')";
+          AND (answer.height, answer.index) > (own.height, own.index)
+          AND kind IN ('instruct', 'instruct_dated'))";
 
 /// What is known to be the member's, after the blocks that were selected from so far.
 pub(crate) struct Part {
@@ -69,28 +75,42 @@ impl Part {
     pub(crate) fn select(&mut self, block: CertifiedBlock) -> Kept {
         let (whole, mut flags) = (Kept { block, part: None }, Vec::new());
         // Instructions expire before a block's transactions run.
-        self.forget_ended(&whole.block, |end| end == End::Expired);
+        self.forget_ended(&whole.block, true);
+        let own = whole.events().filter(|&(member, _)| member == self.member);
+        let with_events = HashSet::from_iter(own.filter_map(|(_, event)| event.index));
         for (envelope, result) in whole.block.executed() {
             let signed = envelope.content().signers.iter().any(|key| self.keys.contains(key));
-            flags.extend(whole.rows_of(envelope, result).map(|row| self.keeps(&row, signed)));
+            flags.extend(
+                whole.rows_of(envelope, result).map(|row| self.keeps(&row, signed, &with_events)),
+            );
         }
-        self.forget_ended(&whole.block, |end| end != End::Expired);
+        self.forget_ended(&whole.block, false);
         Kept { part: Some((self.member, flags)), ..whole }
     }
 
     /// Of what took effect, the part has what names the member or its accounts, and what concerns
-    /// everybody. What the member signed and settled for others alone is theirs.
-    fn keeps(&mut self, row: &Row, signed: bool) -> bool {
+    /// everybody. What the member signed and settled for others alone is theirs. `with_events` has the
+    /// indexes of the transactions that gave it an event.
+    fn keeps(&mut self, row: &Row, signed: bool, with_events: &HashSet<u32>) -> bool {
         use Transaction::*;
         if row.outcome.is_failure() {
             return self.has_invited(row) || signed;
         }
         self.learn(row);
         match &row.entry.transaction {
-            Transfer { .. } | Trade { .. } | Sweep { .. } | Issue { .. } | Redeem { .. } => {
-                self.names_an_own_account(row)
-            }
+            Transfer { .. }
+            | Trade { .. }
+            | Sweep { .. }
+            | Issue { .. }
+            | Redeem { .. }
+            | Book(_) => self.names_an_own_account(row),
             Instruct(it) => [it.member, it.counterparty].contains(&self.member),
+            InstructDated(side) => {
+                [side.instruction.member, side.instruction.counterparty].contains(&self.member)
+            }
+            Settle(_) => with_events.contains(&row.index),
+            Waive(waiver) => waiver.member == self.member || with_events.contains(&row.index),
+            Appoint(appointment) => appointment.member == self.member,
             Cancel(it) => [it.member, it.counterparty].contains(&self.member),
             Freeze { account } | Unfreeze { account } => self.accounts.contains(account),
             OpenAccount { member } | GrantMandate { member, .. } | RevokeMandate { member, .. } => {
@@ -120,6 +140,9 @@ impl Part {
                 | MismatchAsset
                 | MismatchQuantity
                 | MismatchCash
+                | MismatchCurrency
+                | MismatchDate
+                | NetClosed
                 | Frozen
                 | MandateExceeded
                 | InsufficientSecurities
@@ -127,8 +150,9 @@ impl Part {
                 | HoldingsQuota
         );
         match &failed.entry.transaction {
-            Trade { .. } => had_consent && self.names_an_own_account(failed),
-            Instruct(answer) => {
+            Trade { .. } | Book(_) => had_consent && self.names_an_own_account(failed),
+            answer @ (Instruct(_) | InstructDated(_)) => {
+                let (answer, _) = answer.instruction().expect("both kinds give one");
                 had_consent
                     && answer.counterparty == self.member
                     && self.unanswered.remove(&(answer.member, answer.trade))
@@ -150,24 +174,40 @@ impl Part {
             | Withdraw { .. }
             | SetRecoveryKey { .. }
             | ReplaceCredentials { .. }
-            | DeclareProtocol { .. } => false,
+            | DeclareProtocol { .. }
+            | Settle(_)
+            | Waive(_)
+            | Appoint(_) => false,
         }
     }
 
     fn names_an_own_account(&self, row: &Row) -> bool {
+        if let Transaction::Book(trade) = &row.entry.transaction {
+            return self.accounts.contains(&trade.from) || self.accounts.contains(&trade.to);
+        }
         let mut named = row.entry.transaction.legs().into_iter().flat_map(Legs::accounts);
         named.any(|account| self.accounts.contains(&account))
     }
 
-    fn forget_ended(&mut self, block: &CertifiedBlock, in_this_way: impl Fn(End) -> bool) {
-        let own = block.notices.iter().filter(|notice| notice.member == self.member);
-        for ending in own.flat_map(|notice| &notice.endings).filter(|it| in_this_way(it.end)) {
-            self.unanswered.remove(&(ending.instruction.counterparty, ending.instruction.trade));
+    /// Either those that have expired, or those that a transaction has ended for good.
+    fn forget_ended(&mut self, block: &CertifiedBlock, expired: bool) {
+        for notice in block.notices.iter().filter(|notice| notice.member == self.member) {
+            let undated = notice
+                .endings
+                .iter()
+                .map(|ending| (ending.end == End::Expired, &ending.instruction));
+            let dated = (notice.events.iter().filter_map(Event::instruction))
+                .filter(|&(end, _)| end != DatedEnd::Replaced)
+                .map(|(end, side)| (end == DatedEnd::Expired, &side.instruction));
+            for (_, own) in undated.chain(dated).filter(|&(has_expired, _)| has_expired == expired)
+            {
+                self.unanswered.remove(&(own.counterparty, own.trade));
+            }
         }
     }
 
     fn learn(&mut self, row: &Row) {
-        if let Transaction::Instruct(own) = &row.entry.transaction
+        if let Some((own, _)) = row.entry.transaction.instruction()
             && own.member == self.member
         {
             self.unanswered.insert((own.counterparty, own.trade));

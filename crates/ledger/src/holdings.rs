@@ -32,7 +32,7 @@ pub(crate) fn unasked_delivery(transaction: &Transaction) -> Option<Leg> {
     let legs = match transaction {
         Transfer { .. } | Sweep { .. } | Issue { .. } => transaction.legs()?,
         // The buyer has agreed, and pays for the room.
-        Trade { .. } | Instruct(_) => return None,
+        Trade { .. } | Instruct(_) | Settle(_) => return None,
         // These credit no account.
         Cancel(_)
         | OpenAccount { .. }
@@ -48,7 +48,11 @@ pub(crate) fn unasked_delivery(transaction: &Transaction) -> Option<Leg> {
         | Withdraw { .. }
         | SetRecoveryKey { .. }
         | ReplaceCredentials { .. }
-        | DeclareProtocol { .. } => return None,
+        | DeclareProtocol { .. }
+        | Book(_)
+        | Waive(_)
+        | Appoint(_)
+        | InstructDated(_) => return None,
     };
     Some(legs.delivery).filter(|leg| leg.asset != AssetId::CASH)
 }

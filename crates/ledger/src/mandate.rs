@@ -6,8 +6,11 @@
 //! and once it runs out they are only checked in order, not run again.
 
 use serde::{Deserialize, Serialize};
-use tallyrun_protocol::{MandateLimits, PartyId, Timestamp, api::MandateStatus};
+use tallyrun_protocol::{
+    Appointment, AssetId, MandateLimits, Outcome, PartyId, Timestamp, api::MandateStatus,
+};
 
+use crate::movement::require;
 use crate::{Balance, Books};
 
 /// What a side of a trade gives, and so the limit that it counts against.
@@ -27,11 +30,14 @@ pub(crate) struct Grant {
     /// For each leg that is limited, the counter of what is left. It is made anew for each block.
     #[serde(skip)]
     left: [Option<Balance>; 2],
+    /// Protocol 1 lacks it, so it is hashed and saved apart from the registry.
+    #[serde(skip)]
+    pub appointment: Option<Appointment>,
 }
 
 impl Grant {
     pub(crate) fn new(limits: MandateLimits) -> Self {
-        Self { limits, day: 0, used: [0; 2], left: [None; 2] }
+        Self { limits, day: 0, used: [0; 2], left: [None; 2], appointment: None }
     }
 
     /// A grant in the middle of a block. Granting again gives the venue nothing back.
@@ -48,6 +54,35 @@ impl Grant {
     #[inline]
     pub(crate) fn left(&self, leg: Leg) -> Option<Balance> {
         self.left[leg as usize]
+    }
+
+    /// The counter that a `book` is charged to, if the member is to give one asset for the other.
+    #[inline]
+    pub(crate) fn left_to_book(
+        &self,
+        gives: AssetId,
+        gets: AssetId,
+    ) -> Result<Option<Balance>, Outcome> {
+        let Some(Appointment { currency, .. }) = self.appointment.filter(|_| self.is_counted())
+        else {
+            return Ok(None);
+        };
+        require(currency == gives || currency == gets, Outcome::MandateExceeded)?;
+        Ok(self.left(if gives == currency || gives == AssetId::CASH {
+            Leg::Cash
+        } else {
+            Leg::Units
+        }))
+    }
+
+    #[inline]
+    pub(crate) fn books(&self) -> bool {
+        self.appointment.is_some_and(|appointment| appointment.books)
+    }
+
+    #[inline]
+    pub(crate) fn settles(&self) -> bool {
+        self.appointment.is_some_and(|appointment| appointment.settles)
     }
 
     pub(crate) fn has_ended(&self, now: Timestamp) -> bool {

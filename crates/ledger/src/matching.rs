@@ -13,9 +13,10 @@ use std::hash::BuildHasher;
 
 use hashbrown::{HashTable, hash_table::Entry};
 use tallyrun_executor::{Team, View};
-use tallyrun_protocol::api::PendingInstruction;
+use tallyrun_protocol::api::PendingSide;
 use tallyrun_protocol::{
-    Cancellation, Height, Instruction, Outcome, Reference, Timestamp, Transaction,
+    Cancellation, Dated, DatedInstruction, Height, Instruction, Outcome, Reference, Timestamp,
+    Transaction,
 };
 
 use crate::movement::{Failure, require};
@@ -27,6 +28,7 @@ pub(crate) const LEAST_PIECE: usize = 256;
 #[derive(Clone, Copy)]
 pub(crate) enum Request<'a> {
     Instruct(&'a Instruction),
+    InstructDated(&'a DatedInstruction),
     Cancel(&'a Cancellation),
 }
 
@@ -35,6 +37,7 @@ impl<'a> Request<'a> {
     pub(crate) fn of(transaction: &'a Transaction) -> Option<Self> {
         match transaction {
             Transaction::Instruct(instruction) => Some(Self::Instruct(instruction)),
+            Transaction::InstructDated(side) => Some(Self::InstructDated(side)),
             Transaction::Cancel(cancellation) => Some(Self::Cancel(cancellation)),
             Transaction::Transfer { .. }
             | Transaction::Trade { .. }
@@ -53,17 +56,25 @@ impl<'a> Request<'a> {
             | Transaction::Withdraw { .. }
             | Transaction::SetRecoveryKey { .. }
             | Transaction::ReplaceCredentials { .. }
-            | Transaction::DeclareProtocol { .. } => None,
+            | Transaction::DeclareProtocol { .. }
+            | Transaction::Book(_)
+            | Transaction::Settle(_)
+            | Transaction::Waive(_)
+            | Transaction::Appoint(_) => None,
         }
     }
 
     fn trade(self) -> TradeKey {
         match self {
             Self::Instruct(instruction) => TradeKey::of(instruction.cancellation()),
+            Self::InstructDated(side) => TradeKey::of(side.instruction.cancellation()),
             Self::Cancel(cancellation) => TradeKey::of(*cancellation),
         }
     }
 }
+
+/// An instruction, with its further terms if it is dated.
+pub(crate) type Terms<'a> = (&'a Instruction, Option<&'a Dated>);
 
 /// An instruction or a cancellation, at its place in the block.
 #[derive(Clone, Copy)]
@@ -78,11 +89,18 @@ pub(crate) struct Step<'a> {
 }
 
 impl<'a> Step<'a> {
-    fn instruction(&self) -> &'a Instruction {
-        let Request::Instruct(instruction) = self.request else {
-            unreachable!("a cancellation is never kept")
-        };
-        instruction
+    #[inline]
+    pub(crate) fn terms(&self) -> Terms<'a> {
+        match self.request {
+            Request::Instruct(instruction) => (instruction, None),
+            Request::InstructDated(side) => (&side.instruction, Some(&side.dated)),
+            Request::Cancel(_) => unreachable!("a cancellation is never kept"),
+        }
+    }
+
+    #[inline]
+    pub(crate) fn is_dated(&self) -> bool {
+        matches!(self.request, Request::InstructDated(_))
     }
 }
 
@@ -126,6 +144,7 @@ impl Stage {
 #[derive(Clone, Copy)]
 pub(crate) enum Move<'a> {
     Wait(&'a Instruction),
+    Amend(Source, &'a Instruction),
     Match(Source, &'a Instruction),
     Cancel(Source),
 }
@@ -133,7 +152,7 @@ pub(crate) enum Move<'a> {
 impl Move<'_> {
     pub(crate) fn leads_to(self, step: &Step<'_>) -> Stage {
         match self {
-            Self::Wait(_) => Stage::Pending(Source::Block(step.index)),
+            Self::Wait(_) | Self::Amend(..) => Stage::Pending(Source::Block(step.index)),
             Self::Match(..) | Self::Cancel(_) => Stage::Used,
         }
     }
@@ -157,7 +176,7 @@ pub(crate) struct Matching<'a> {
     pub steps: Vec<Step<'a>>,
     pub trades: Vec<Trade>,
     /// The pending instructions that each thread found.
-    found: Vec<Vec<PendingInstruction>>,
+    found: Vec<Vec<PendingSide>>,
     /// For each step, the position of its trade and the stage in which it will probably find it.
     forecasts: Vec<(u32, Stage)>,
     /// The position of each step, by its index in the block.
@@ -258,26 +277,45 @@ impl<'a> Matching<'a> {
     }
 
     pub(crate) fn instruction(&self, source: Source) -> &Instruction {
+        self.terms(source).0
+    }
+
+    #[inline]
+    fn terms(&self, source: Source) -> Terms<'_> {
         match source {
-            Source::Kept(trade) => &self.kept(trade).instruction,
-            Source::Block(index) => self.step(index).instruction(),
+            Source::Kept(trade) => (&self.kept(trade).instruction, self.kept(trade).dated.as_ref()),
+            Source::Block(index) => self.step(index).terms(),
         }
     }
 
+    /// For a step that found its trade in this stage, and did not fail.
+    #[inline]
+    pub(crate) fn is_amendment(&self, stage: Stage, step: &Step<'_>) -> bool {
+        let is_own = |source| self.instruction(source).member == step.terms().0.member;
+        step.is_dated() && matches!(stage, Stage::Pending(source) if is_own(source))
+    }
+
     /// The same with its arrival and its reference.
-    pub(crate) fn given(&self, source: Source) -> PendingInstruction {
+    pub(crate) fn given(&self, source: Source) -> PendingSide {
         match source {
             Source::Kept(trade) => *self.kept(trade),
             Source::Block(index) => self.given_by(self.step(index)),
         }
     }
 
-    pub(crate) fn given_by(&self, step: &Step<'_>) -> PendingInstruction {
-        let (instruction, reference) = (*step.instruction(), *step.reference);
-        PendingInstruction { height: self.height, index: step.index, instruction, reference }
+    pub(crate) fn given_by(&self, step: &Step<'_>) -> PendingSide {
+        let (&instruction, dated) = step.terms();
+        let (height, index) = (self.height, step.index);
+        PendingSide {
+            height,
+            index,
+            instruction,
+            reference: *step.reference,
+            dated: dated.copied(),
+        }
     }
 
-    fn kept(&self, trade: u32) -> &PendingInstruction {
+    fn kept(&self, trade: u32) -> &PendingSide {
         let (piece, nth) = self.trades[trade as usize].pending;
         &self.found[piece as usize][nth as usize]
     }
@@ -286,18 +324,24 @@ impl<'a> Matching<'a> {
     /// one that has ended.
     pub(crate) fn decide<'s>(&self, stage: Stage, step: &Step<'s>) -> Result<Move<'s>, Outcome> {
         match (step.request, stage) {
-            (Request::Instruct(own), Stage::Unused) => {
+            (Request::Instruct(_) | Request::InstructDated(_), Stage::Unused) => {
+                let (own, _) = step.terms();
                 require(self.now <= own.remembered_until(), Outcome::SentTooLate)?;
                 Ok(Move::Wait(own))
             }
-            (Request::Instruct(own), Stage::Pending(source)) => {
-                let first = self.instruction(source);
+            (Request::Instruct(_) | Request::InstructDated(_), Stage::Pending(source)) => {
+                let (first, own) = (self.terms(source), step.terms());
                 // One that is past its validity is still kept only if many expired at once.
-                let can_match = first.member != own.member && self.now <= first.valid_until;
-                require(can_match, Outcome::DuplicateInstruction)?;
-                compare(first, own).map(|()| Move::Match(source, own))
+                require(self.now <= first.0.valid_until, Outcome::DuplicateInstruction)?;
+                if first.0.member == own.0.member {
+                    require(amends(first, own), Outcome::DuplicateInstruction)?;
+                    return Ok(Move::Amend(source, own.0));
+                }
+                compare(first, own).map(|()| Move::Match(source, own.0))
             }
-            (Request::Instruct(_), Stage::Used) => Err(Outcome::DuplicateInstruction),
+            (Request::Instruct(_) | Request::InstructDated(_), Stage::Used) => {
+                Err(Outcome::DuplicateInstruction)
+            }
             (Request::Cancel(own), Stage::Pending(source))
                 if self.instruction(source).member == own.member =>
             {
@@ -324,10 +368,29 @@ impl<'a> Matching<'a> {
     }
 }
 
+/// An expired side is forgotten, so an amendment that expired first would let the earlier one come back.
+fn amends((earlier, its_date): Terms<'_>, (later, dated): Terms<'_>) -> bool {
+    its_date.zip(dated).is_some_and(|(earlier, later)| earlier.revision < later.revision)
+        && earlier.valid_until <= later.valid_until
+}
+
 /// The first term in which two instructions for one trade differ.
-fn compare(first: &Instruction, second: &Instruction) -> Result<(), Outcome> {
+fn compare((first, its_date): Terms<'_>, (second, dated): Terms<'_>) -> Result<(), Outcome> {
     require(first.side != second.side, Outcome::MismatchSide)?;
     require(first.asset == second.asset, Outcome::MismatchAsset)?;
     require(first.quantity == second.quantity, Outcome::MismatchQuantity)?;
-    require(first.cash == second.cash, Outcome::MismatchCash)
+    require(first.cash == second.cash, Outcome::MismatchCash)?;
+    match (its_date, dated) {
+        (None, None) => Ok(()),
+        // Its sender may know no outcome that protocol 1 lacks.
+        (Some(_), None) => Err(Outcome::MismatchCash),
+        (None, Some(_)) => Err(Outcome::MismatchDate),
+        (Some(first), Some(second)) => {
+            require(first.currency == second.currency, Outcome::MismatchCurrency)?;
+            require(
+                (first.settle_at, first.net) == (second.settle_at, second.net),
+                Outcome::MismatchDate,
+            )
+        }
+    }
 }

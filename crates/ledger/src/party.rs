@@ -54,6 +54,13 @@ pub(crate) struct PartyRecord {
     pub notices: u64,
     pub meter: Meter,
     pub recovery_meter: Meter,
+    /// Those that count against its quota of instructions. It follows from the obligations, so it is
+    /// neither hashed nor saved.
+    #[serde(skip)]
+    pub obligations: u64,
+    /// How many of its venues may settle, which follows from the appointments.
+    #[serde(skip)]
+    pub settlers: u32,
 }
 
 impl PartyRecord {
@@ -73,7 +80,23 @@ impl PartyRecord {
             notices: 0,
             meter: Meter::default(),
             recovery_meter: Meter::default(),
+            obligations: 0,
+            settlers: 0,
         }
+    }
+
+    /// Of its quota of instructions.
+    #[inline]
+    pub(crate) fn kept(&self) -> u64 {
+        self.instructions.used() + self.obligations
+    }
+
+    /// Each obligation can open a holding above the quota. But a net can be turned round after it was
+    /// opened, so without this a member could go on opening them for ever.
+    #[inline]
+    pub(crate) fn is_far_above_holdings_quota(&self) -> bool {
+        self.holdings_full
+            && self.holdings >= self.quotas.holdings.saturating_add(self.quotas.instructions)
     }
 
     pub(crate) fn keys(&self, id: PartyId) -> impl Iterator<Item = (PublicKey, Holder)> + use<> {
@@ -85,13 +108,7 @@ impl PartyRecord {
         let Self { role, key, suspended, recovery_key, quotas, accounts, holdings, assets, .. } =
             *self;
         let work_per_day = self.meter.used(now, quotas.work_per_day);
-        let used = Quotas {
-            accounts,
-            holdings,
-            assets,
-            instructions: self.instructions.used(),
-            work_per_day,
-        };
+        let used = Quotas { accounts, holdings, assets, instructions: self.kept(), work_per_day };
         PartyStatus {
             name: self.name,
             role,

@@ -8,6 +8,7 @@ use tallyrun_protocol::{
     Transaction,
 };
 
+use crate::clearing::Clearing;
 use crate::mandate;
 use crate::matching::Matching;
 use crate::movement::{Failure, debit, deliver, require};
@@ -19,7 +20,7 @@ use crate::{Balance, Books, Registry, Standing, instruction};
 pub(crate) struct Group<'a> {
     pub content: &'a Content,
     /// It is set once all groups have been found, and before any runs.
-    pub matching: &'a OnceLock<Matching<'a>>,
+    pub prepared: &'a OnceLock<(Matching<'a>, Clearing<'a>)>,
     pub swept: &'a Swept,
     /// The index in the block of the envelope's first transaction.
     pub first_index: u32,
@@ -44,7 +45,15 @@ impl<'a> Group<'a> {
 pub(crate) fn is_payment(transaction: &Transaction) -> bool {
     use Transaction::*;
     match transaction {
-        Transfer { .. } | Trade { .. } | Sweep { .. } | Instruct(_) | Cancel(_) => true,
+        Transfer { .. }
+        | Trade { .. }
+        | Sweep { .. }
+        | Instruct(_)
+        | Cancel(_)
+        | Book(_)
+        | Settle(_)
+        | Waive(_)
+        | InstructDated(_) => true,
         OpenAccount { .. }
         | Freeze { .. }
         | Unfreeze { .. }
@@ -59,7 +68,8 @@ pub(crate) fn is_payment(transaction: &Transaction) -> bool {
         | Withdraw { .. }
         | SetRecoveryKey { .. }
         | ReplaceCredentials { .. }
-        | DeclareProtocol { .. } => false,
+        | DeclareProtocol { .. }
+        | Appoint(_) => false,
     }
 }
 
@@ -116,10 +126,14 @@ fn pay<B: Books, V: View<B, Failure>>(
             move_legs(view, group, position, transaction.legs(), buyer)
         }
         // What moves depends on the other side, and on what either has on hold.
-        Instruct(_) | Cancel(_) => {
-            let matching = group.matching.get().expect("it is set before any group runs");
+        Instruct(_) | InstructDated(_) | Cancel(_) => {
+            let (matching, _) = group.prepared.get().expect("it is set before any group runs");
             let step = matching.step(group.first_index + u32::from(position));
             instruction::run(view, matching, step, signers)
+        }
+        Book(_) | Settle(_) | Waive(_) => {
+            let (_, clearing) = group.prepared.get().expect("it is set before any group runs");
+            clearing.run(view, group.first_index + u32::from(position), signers)
         }
         Issue { asset, .. } | Redeem { asset, .. } => {
             let issuer = view.store().registry().issuer_of(asset).ok_or(Outcome::UnknownAsset)?;
@@ -137,7 +151,8 @@ fn pay<B: Books, V: View<B, Failure>>(
         | Withdraw { .. }
         | SetRecoveryKey { .. }
         | ReplaceCredentials { .. }
-        | DeclareProtocol { .. } => Ok(()),
+        | DeclareProtocol { .. }
+        | Appoint(_) => Ok(()),
     }
 }
 
@@ -215,8 +230,8 @@ fn check_trade(
 ) -> Result<(PartyId, [Option<Balance>; 2]), Outcome> {
     let (from, to) = find(books, from, to, asset)?;
     let consent = |side: Standing, leg| {
-        let mandate = books.registry().consent_to_trade(side.member, signers)?;
-        Ok(mandate.and_then(|mandate| mandate.left(leg)))
+        let mandate = books.registry().consent_or_venues(side.member, signers, |_| true)?;
+        Ok(mandate.and_then(|(_, mandate)| mandate.left(leg)))
     };
     let (seller, buyer) = (consent(from, mandate::Leg::Units), consent(to, mandate::Leg::Cash));
     Registry::both(seller.map(drop), buyer.map(drop))?;

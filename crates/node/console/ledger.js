@@ -59,21 +59,22 @@ async function account(id) {
 
 async function member(id) {
   const lists = ["own", "others"].map((whose) =>
-    get(`v1/members/${id}/instructions?whose=${whose}&${WAIT}`),
+    get(`v1/members/${id}/instructions?whose=${whose}&dated=true&${WAIT}`),
   );
-  const [parties, own, others] = await Promise.all([get("v1/parties"), ...lists]);
+  lists.push(get(`v1/obligations?member=${id}&${WAIT}`));
+  const [parties, own, others, owed] = await Promise.all([get("v1/parties"), ...lists]);
   const party = parties[id];
   if (party?.role !== "member") return "There is no such member.";
-  await learnAssets([0, ...[...own, ...others].map(({ instruction }) => instruction.asset)]);
+  await learnAssets([...own, ...others, ...owed].flatMap(assetsOf));
   const pending = (title, list) => [
     html("h2", {}, title),
     list.length === 0
       ? html("p", { class: "quiet" }, "None.")
       : table(
           ["Height : index", "Instruction", "Reference", "Valid until"],
-          list.map(({ height, index, instruction, reference }) => [
+          list.map(({ height, index, instruction, dated, reference }) => [
             place(height, index),
-            describe("instruct", instruction),
+            describe("instruct", { ...instruction, ...dated }),
             reference,
             date(instruction.valid_until),
           ]),
@@ -88,6 +89,29 @@ async function member(id) {
     }),
     pending("Its pending instructions", own),
     pending("Instructions that wait for it", others),
+    owed.length > 0 ? obligations(owed) : [],
+  ];
+}
+
+function obligations(listed) {
+  const cells = ({ obligation }) => {
+    const marked = [obligation.low, obligation.high].filter(({ mark }) => mark !== "none");
+    const marks = marked.map(({ member, mark }) => `, ${mark} by member ${member}`);
+    return [describeObligation(obligation), [obligation.due_since ? "due" : "open", marks]];
+  };
+  return [html("h2", {}, "Its obligations"), table(["What remains", "Status"], listed.map(cells))];
+}
+
+function describeObligation({ id, low, high, asset, currency, quantity, cash, ...terms }) {
+  const owes = (units, of, [from, to]) =>
+    units.startsWith("-")
+      ? owes(units.slice(1), of, [to, from])
+      : [amount(units, of), route(from.account, to.account), html("br", {})];
+  const name = terms.trade ?? `net of ${plural(Number(terms.trades), "trade")}`;
+  return [
+    quantity === "0" ? [] : owes(quantity, asset, [low, high]),
+    cash === "0" ? [] : owes(cash, currency, [high, low]),
+    html("small", {}, `${name} on ${date(terms.settle_at)}  ·  ${id.slice(0, 8)}`),
   ];
 }
 
@@ -116,11 +140,27 @@ async function block(height) {
       Certificate: signers(found.proof),
     }),
     rows.length > 0 ? await transactions(rows) : [],
-    found.notices.length > 0 ? await endings(found.notices.flatMap((it) => it.endings)) : [],
+    await endings(found.notices.flatMap((it) => it.endings)),
+    await events(found.notices),
   ];
 }
 
+async function events(notices) {
+  const all = notices.flatMap(({ member, events = [] }) =>
+    events.map(({ what }) => ({ member, ...Object.values(what)[0] })),
+  );
+  if (all.length === 0) return [];
+  await learnAssets(all.flatMap(assetsOf));
+  const cells = ({ member, change, obligation, end, instruction }) => [
+    link("member", member, `${member}`),
+    obligation ? describeObligation(obligation) : describe("instruct_dated", instruction),
+    verdict(change ?? (typeof end === "string" ? end : Object.keys(end)[0])),
+  ];
+  return table(["Member told", "Instruction, or what remains owed", "Event"], all.map(cells));
+}
+
 async function endings(all) {
+  if (all.length === 0) return [];
   await learnAssets(all.map(({ instruction }) => instruction.asset));
   const cells = ({ instruction, reference, end }) => [
     describe("instruct", instruction),
@@ -173,7 +213,7 @@ function rowsOf({ results, envelopes, proof }) {
 }
 
 async function transactions(rows) {
-  await learnAssets(rows.map(({ transaction }) => Object.values(transaction)[0].asset ?? 0));
+  await learnAssets(rows.flatMap(({ transaction }) => assetsOf(transaction)));
   const cells = ({ height, index, envelope, transaction, outcome }) => [
     place(height, index),
     describe(...Object.entries(transaction)[0]),
@@ -185,25 +225,32 @@ async function transactions(rows) {
 
 const place = (height, index) => [link("block", height), html("small", {}, ` : ${index}`)];
 
-const LEVELS = { settled: "good", pending: "unknown" };
+const LEVELS = { settled: "good", matched: "good", pending: "unknown", due: "unknown" };
 
 const verdict = (name) => html("span", { "data-level": LEVELS[name] ?? "warning" }, words(name));
 
+const route = (from, to) => [
+  html("small", {}, "  ·  "),
+  link("account", from, `${from}`),
+  " → ",
+  link("account", to, `${to}`),
+];
+
 function describe(kind, fields) {
-  const { from, to, asset, quantity, cash } = fields;
-  const route = () => [
-    html("small", {}, "  ·  "),
-    link("account", from, `${from}`),
-    " → ",
-    link("account", to, `${to}`),
-  ];
-  if (kind === "trade") return [`${amount(quantity, asset)} for ${amount(cash, 0)}`, route()];
-  if (kind === "transfer") return [amount(quantity, asset), route()];
-  if (kind === "sweep") return [`all ${symbol(asset)}`, route()];
+  const { from, to, asset, quantity, cash, currency = 0, settle_at } = fields;
+  const terms = () =>
+    `${amount(quantity, asset)} ${cash === "0" ? "free" : `for ${amount(cash, currency)}`}` +
+    (settle_at === undefined ? "" : ` on ${date(settle_at)}`);
+  if (kind === "trade" || kind === "book") return [terms(), route(from, to)];
+  if (kind === "transfer") return [amount(quantity, asset), route(from, to)];
+  if (kind === "sweep") return [`all ${symbol(asset)}`, route(from, to)];
+  if (kind === "settle") return `settle ${plural(fields.legs.length, "obligation")}`;
+  if (kind === "instruct_dated")
+    return describe("instruct", { ...fields.instruction, ...fields.dated });
   if (kind === "instruct") {
     const { member, side, account, counterparty, trade, hold } = fields;
     return [
-      `${side} ${amount(quantity, asset)} ${cash === "0" ? "free" : `for ${amount(cash, 0)}`}`,
+      `${side} ${terms()}`,
       html("br", {}),
       html("small", {}, `${trade}${hold ? ", hold" : ""}  ·  account `),
       link("account", account, `${account}`),
@@ -225,6 +272,13 @@ const details = (fields) =>
         : `${words(name)} ${`${value}`.slice(0, 20)}`,
     )
     .join(", ");
+
+/** All that are named anywhere in it. */
+const assetsOf = (fields) =>
+  Object.entries(fields ?? {}).flatMap(([name, value]) => {
+    if (typeof value === "object") return assetsOf(value);
+    return name === "asset" || name === "currency" ? [value] : [];
+  });
 
 async function learnAssets(needed) {
   // The whole list waits for a certificate, which a network that has stalled does not make.

@@ -59,13 +59,11 @@ impl ExecutedBlock {
         self.notices.binary_search_by_key(&(member, number), |it| (it.member, it.number)).ok()
     }
 
-    /// The position of the notice that says how the instruction with this id ended.
+    /// The position of the notice that tells the [end](Notice::ids_of_ends) with this id.
     pub(crate) fn ending(&self, instruction: Digest) -> Option<usize> {
         let endings = self.endings.get_or_init(|| {
             let notices = self.notices.iter().enumerate();
-            notices
-                .flat_map(|(at, it)| it.endings.iter().map(move |it| (it.instruction.id(), at)))
-                .collect()
+            notices.flat_map(|(at, notice)| notice.ids_of_ends().map(move |id| (id, at))).collect()
         });
         endings.get(&instruction).copied()
     }

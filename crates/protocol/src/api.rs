@@ -9,9 +9,11 @@
 //! | `POST /v1/submissions` | `timeout_ms`, `hold` | [reports](group) on many envelopes |
 //! | `POST /v1/inquiries` | | the same, without sending them |
 //! | `GET /v1/accounts/{id}` | `min_height`, `timeout_ms` | [`CertifiedAccount`](crate::CertifiedAccount) |
-//! | `GET /v1/endings/{instruction id}` | `timeout_ms` | a [`CertifiedNotice`](crate::CertifiedNotice), or none yet |
+//! | `GET /v1/endings/{id}` | `timeout_ms` | a [`CertifiedNotice`](crate::CertifiedNotice), or none yet |
 //! | `GET /v1/members/{id}/notices` | `from`, `timeout_ms` | a list of [`CertifiedNotice`](crate::CertifiedNotice) |
-//! | `GET /v1/members/{id}/instructions` | `whose`, `height`, `index`, `min_height`, `timeout_ms` | a list of [`PendingInstruction`] |
+//! | `GET /v1/members/{id}/instructions` | `whose`, `dated`, `height`, `index`, `min_height`, `timeout_ms` | a list of [`PendingInstruction`], or with `dated` of [`PendingSide`] |
+//! | `GET /v1/obligations` | `id`, `member`, `due`, `after`, `min_height`, `timeout_ms` | a list of [`ListedObligation`] |
+//! | `GET /v1/appointments` | `min_height`, `timeout_ms` | a list of [`Appointment`](crate::Appointment)s |
 //! | `GET /v1/blocks` | `height`, `index`, `limit`, `timeout_ms` | a list of [`CertifiedBlock`](crate::CertifiedBlock) |
 //! | `GET /v1/blocks/stream` | `height`, `index` | the same without end: a line of JSON each, or a little-endian `u32` length and the bytes |
 //! | `GET /v1/status` | | [`Status`] |
@@ -33,9 +35,9 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CertifiedResult, Digest, Epoch, ExpiryStatement, Height, Instruction, MandateLimits, PartyId,
-    PartyName, PublicKey, Quotas, Reference, Release, Role, SeatStatus, Timestamp, ValidatorId,
-    View,
+    CertifiedResult, Dated, Digest, DuePlace, Epoch, ExpiryStatement, Height, Instruction,
+    MandateLimits, Obligation, PartyId, PartyName, PublicKey, Quotas, Reference, Release, Role,
+    SeatStatus, Timestamp, ValidatorId, View,
     json::{Count, Decimal},
 };
 
@@ -184,6 +186,67 @@ pub struct PendingInstruction {
 }
 
 impl PendingInstruction {
+    /// How many are listed in one answer. A shorter list is the last.
+    pub const PAGE: usize = 1_000;
+}
+
+/// A [`PendingInstruction`] that may be dated.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct PendingSide {
+    pub height: Height,
+    pub index: u32,
+    pub instruction: Instruction,
+    pub reference: Reference,
+    pub dated: Option<Dated>,
+}
+
+impl PendingSide {
+    /// Without its further terms, a dated one would read as a trade that settles at once.
+    pub fn split(&self) -> (PendingInstruction, Option<Dated>) {
+        let Self { height, index, instruction, reference, dated } = *self;
+        (PendingInstruction { height, index, instruction, reference }, dated)
+    }
+}
+
+impl From<PendingInstruction> for PendingSide {
+    fn from(
+        PendingInstruction { height, index, instruction, reference }: PendingInstruction,
+    ) -> Self {
+        Self { height, index, instruction, reference, dated: None }
+    }
+}
+
+/// Which obligations are asked for. They are listed in the order of their places.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ObligationFilter {
+    pub id: Option<Digest>,
+    pub member: Option<PartyId>,
+    /// Only those that have fallen due, or only those that have not.
+    pub due: Option<bool>,
+    pub after: Option<DuePlace>,
+}
+
+impl ObligationFilter {
+    pub fn admits(&self, ListedObligation { place, obligation, .. }: &ListedObligation) -> bool {
+        let has_member = |member| obligation.sides().iter().any(|side| side.member == member);
+        self.id.is_none_or(|id| id == obligation.id)
+            && self.member.is_none_or(has_member)
+            && self.due.is_none_or(|due| due == obligation.due_since.is_some())
+            && self.after.is_none_or(|after| after < *place)
+    }
+}
+
+/// An obligation that has not ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct ListedObligation {
+    pub place: DuePlace,
+    pub obligation: Obligation,
+    /// Those of the two instructions, if it is a trade's own.
+    pub low_reference: Reference,
+    pub high_reference: Reference,
+}
+
+impl ListedObligation {
     /// How many are listed in one answer. A shorter list is the last.
     pub const PAGE: usize = 1_000;
 }

@@ -34,6 +34,11 @@ impl Transaction {
             | Self::SetRecoveryKey { .. }
             | Self::ReplaceCredentials { .. }
             | Self::DeclareProtocol { .. } => 1,
+            Self::Book(_)
+            | Self::Settle(_)
+            | Self::Waive(_)
+            | Self::Appoint(_)
+            | Self::InstructDated(_) => 2,
             Self::Propose { decision } | Self::Approve { decision, .. } => {
                 decision.first_protocol()
             }

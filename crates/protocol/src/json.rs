@@ -79,6 +79,54 @@ impl Decimals {
     }
 }
 
+/// An `i128`, which is always a string.
+pub struct SignedDecimal;
+
+impl SignedDecimal {
+    pub fn serialize<S: Serializer>(value: &i128, to: S) -> Result<S::Ok, S::Error> {
+        if to.is_human_readable() { to.collect_str(value) } else { to.serialize_i128(*value) }
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<i128, D::Error> {
+        if from.is_human_readable() { from.deserialize_any(Self) } else { i128::deserialize(from) }
+    }
+}
+
+impl de::Visitor<'_> for SignedDecimal {
+    type Value = i128;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a whole number of 128 bits, or its sign and digits as a string")
+    }
+
+    fn visit_u64<E: de::Error>(self, value: u64) -> Result<i128, E> {
+        Ok(value.into())
+    }
+
+    fn visit_i64<E: de::Error>(self, value: i64) -> Result<i128, E> {
+        Ok(value.into())
+    }
+
+    fn visit_str<E: de::Error>(self, text: &str) -> Result<i128, E> {
+        text.parse().map_err(|_| E::invalid_value(de::Unexpected::Str(text), &self))
+    }
+}
+
+impl JsonSchema for SignedDecimal {
+    fn schema_name() -> Cow<'static, str> {
+        "SignedDecimal".into()
+    }
+
+    fn json_schema(_: &mut SchemaGenerator) -> Schema {
+        json_schema!({
+            "description": "A whole number of 128 bits, as a string so that no reader rounds it.",
+            "type": "string",
+            "pattern": "^-?[0-9]{1,39}$",
+            "examples": ["-52300"],
+        })
+    }
+}
+
 struct NumberOrDigits;
 
 impl de::Visitor<'_> for NumberOrDigits {

@@ -37,7 +37,7 @@ pub enum Amount {
 }
 
 impl Transaction {
-    /// Nothing, for a kind that never moves anything.
+    /// Nothing, for a kind that does not itself say what it moves.
     #[inline(always)]
     pub fn legs(&self) -> Option<Legs> {
         use Amount::{Units, WholeBalance};
@@ -79,6 +79,12 @@ impl Transaction {
             | Self::SetRecoveryKey { .. }
             | Self::ReplaceCredentials { .. }
             | Self::DeclareProtocol { .. } => return None,
+            // What a `settle` moves is in the postings of its events.
+            Self::Book(_)
+            | Self::Settle(_)
+            | Self::Waive(_)
+            | Self::Appoint(_)
+            | Self::InstructDated(_) => return None,
         };
         let pay = |cash| Leg { from: to, to: from, asset: AssetId::CASH, amount: Units(cash) };
         Some(Legs { delivery: Leg { from, to, asset, amount }, payment: cash.map(pay) })

@@ -7,7 +7,7 @@
 
 use crate::{
     BatchBody, Credentials, Envelope, EpochRecord, Genesis, Instruction, Motion, Notice,
-    Parameters, Reconfiguration, Timestamp, Transaction,
+    Obligation, Parameters, Reconfiguration, SettlementSet, Timestamp, Transaction,
 };
 
 impl Envelope {
@@ -48,16 +48,37 @@ impl Instruction {
     pub const MAX_REMEMBERED_MS: u64 = 31 * Timestamp::DAY_MS;
 }
 
+impl Obligation {
+    /// So many fall due or lapse in one block. The rest wait.
+    pub const TURNS_PER_BLOCK: usize = 8_192;
+    /// How far ahead the date of a trade's own can be: a year's repo, and some slack.
+    pub const MAX_AHEAD_MS: u64 = 400 * Timestamp::DAY_MS;
+    /// The same for a net, which nobody can end before its date.
+    pub const MAX_NET_AHEAD_MS: u64 = 31 * Timestamp::DAY_MS;
+    /// From falling due until it lapses.
+    pub const LAPSE_MS: u64 = 90 * Timestamp::DAY_MS;
+    /// No part is smaller than what remains divided by this.
+    pub const MOST_PARTS: u128 = 100;
+    /// A part whose cash is rounded moves at least so much of it. The two bound what rounding can gain.
+    pub const LEAST_ROUNDED_CASH: u128 = 1_000;
+}
+
+impl SettlementSet {
+    pub const MAX_LEGS: usize = 1_000;
+}
+
 impl Genesis {
     pub const MAX_VALIDATORS: usize = 1024;
 }
 
 impl Notice {
-    /// A member with more endings in a block gets several notices, so that one ending's proof is short.
+    /// A member with more endings or events in a block gets several notices, so that a proof is short.
     pub const MAX_ENDINGS: usize = 128;
-    /// The canonical bytes of a notice with one ending, in which every id and number is the largest that
-    /// a ledger can hold.
-    pub const MAX_BYTES_PER_ENDING: u64 = 164;
+    /// The canonical bytes of a notice with the end of one instruction, dated or not, in which every id and
+    /// number is the largest that a ledger can hold.
+    pub const MAX_BYTES_PER_ENDING: u64 = 186;
+    /// The same with one event of an obligation between two members.
+    pub const MAX_BYTES_PER_EVENT: u64 = 320;
 }
 
 impl Motion {

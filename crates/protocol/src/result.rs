@@ -76,14 +76,37 @@ pub enum Outcome {
     /// The date in the trade's id has passed, and no side of it is pending. It may have settled before,
     /// but never will from now on.
     SentTooLate,
-    /// The date in the trade's id, or if it has none the validity, is more than 31 days ahead.
+    /// The date in the trade's id, or if it has none the validity, is more than 31 days ahead. Or
+    /// `settle_at` is, in a netted trade, or more than 400 in another.
     TooFarAhead,
+    /// The trade is agreed, and is part of an obligation. Nothing has moved.
+    Matched,
+    /// The counterparty's pending instruction names another currency.
+    MismatchCurrency,
+    /// The counterparty's pending instruction has no date or another, or differs in whether it is netted.
+    MismatchDate,
+    /// The net's date has come, so nothing can be added to it.
+    NetClosed,
+    /// There was no such obligation before this block. It may have ended.
+    UnknownObligation,
+    /// The obligation had not fallen due before this block.
+    NotDue,
+    /// The obligation cannot settle in such a part, or other amounts remain than the waiver names.
+    BadPart,
+    /// An earlier transaction of this block has settled or marked the obligation.
+    ObligationTaken,
+    /// The member's side of the obligation already has that mark.
+    AlreadyMarked,
+    /// The member has no mandate in force for the venue that it would appoint.
+    NoMandate,
+    /// The waiver was to be the last, but the other side of the obligation has no mark.
+    NotMarked,
 }
 
 impl Outcome {
     /// A transaction that failed has changed nothing.
     pub fn is_failure(self) -> bool {
-        !matches!(self, Self::Settled | Self::Pending)
+        !matches!(self, Self::Settled | Self::Pending | Self::Matched)
     }
 }
 
@@ -133,7 +156,7 @@ impl BlockResults {
         results_tree(&self.envelopes, &self.notices)
     }
 
-    /// The ids of its envelopes, its notices and the instructions that it ended.
+    /// The ids of its envelopes, its notices and the ends that those tell.
     pub fn ids(&self) -> impl Iterator<Item = Digest> {
         let envelopes = self.envelopes.iter().map(|result| result.envelope);
         envelopes.chain(self.notices.iter().flat_map(Notice::ids))
@@ -171,7 +194,7 @@ impl Certified for CertifiedResult {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct CertifiedBlock {
     pub results: Vec<EnvelopeResult>,
-    /// The instructions that ended in it.
+    /// The instructions that ended in it, and the obligations that changed.
     pub notices: Vec<Notice>,
     /// The envelopes of the last results: of all, unless the reader began inside this block.
     pub envelopes: Vec<Envelope>,
@@ -189,13 +212,13 @@ impl CertifiedBlock {
         self.envelopes.iter().zip(&self.results[skipped..])
     }
 
-    /// What it counts for in a page, or in a reader's queue: its bytes, and 16 more for each transaction
-    /// and ending, since the shortest of those take as much memory as any. Parsed, a block takes at most
+    /// What it counts for in a page, or in a reader's queue: its bytes, and 16 more for each transaction,
+    /// ending and event, since the shortest take as much memory as any. Parsed, a block takes at most
     /// about six times this.
     pub fn size(&self) -> usize {
         let transactions = self.results.iter().map(|result| result.outcomes.len());
-        let endings = self.notices.iter().map(|notice| notice.endings.len());
-        crate::codec::encoded_len(self) + 16 * transactions.chain(endings).sum::<usize>()
+        let items = self.notices.iter().map(Notice::items);
+        crate::codec::encoded_len(self) + 16 * transactions.chain(items).sum::<usize>()
     }
 
     /// Whether it has the envelope of every transaction from `index` on.

@@ -4,9 +4,9 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, AssetId, Cancellation, Credentials, Decision, Instruction, KeyUse, Malformed,
-    MandateLimits, MotionId, Outcome, PartyId, ProvenKey, Reconfiguration, Symbol, ValidatorId,
-    json::Decimal,
+    AccountId, Appointment, AssetId, Booking, Cancellation, Credentials, Dated, DatedInstruction,
+    Decision, Instruction, KeyUse, Malformed, MandateLimits, MotionId, Outcome, PartyId, ProvenKey,
+    Reconfiguration, SettlementSet, Symbol, ValidatorId, Waiver, codec, json::Decimal,
 };
 
 /// What is large and rare is boxed, because every trade takes the room of the largest variant.
@@ -109,6 +109,36 @@ pub enum Transaction {
         validator: ValidatorId,
         protocol: u32,
     },
+    /// Adds a trade to a net. It is signed like a `Trade`, but a venue must be appointed to book.
+    Book(
+        #[serde(with = "codec::sized")]
+        #[schemars(with = "Booking")]
+        Box<Booking>,
+    ),
+    /// Signed for each leg by one of its members or a settler, and for each member that has a settler.
+    Settle(
+        #[serde(with = "codec::sized")]
+        #[schemars(with = "SettlementSet")]
+        SettlementSet,
+    ),
+    /// Gives an obligation up or stops it, or takes that back.
+    Waive(
+        #[serde(with = "codec::sized")]
+        #[schemars(with = "Waiver")]
+        Box<Waiver>,
+    ),
+    /// Replaces what a mandated venue may do about the member's obligations.
+    Appoint(
+        #[serde(with = "codec::sized")]
+        #[schemars(with = "Appointment")]
+        Appointment,
+    ),
+    /// One side of a trade that settles on a date.
+    InstructDated(
+        #[serde(with = "codec::sized")]
+        #[schemars(with = "DatedInstruction")]
+        Box<DatedInstruction>,
+    ),
 }
 
 impl Transaction {
@@ -131,6 +161,9 @@ impl Transaction {
             Instruct(ref it) if it.member == it.counterparty => Err(Malformed::SameMember),
             Instruct(ref it) if it.quantity == 0 => Err(Malformed::ZeroAmount),
             Instruct(ref it) if it.asset == AssetId::CASH => Err(Malformed::CashAsSecurity),
+            InstructDated(ref instruction) => instruction.check(),
+            Book(ref booking) => booking.check(),
+            Settle(ref set) => set.check(),
             CreateAsset { decimals, .. } if decimals > Self::MAX_DECIMALS => {
                 Err(Malformed::Decimals)
             }
@@ -154,7 +187,19 @@ impl Transaction {
             | RevokeMandate { .. }
             | Withdraw { .. }
             | SetRecoveryKey { .. }
-            | DeclareProtocol { .. } => Ok(()),
+            | DeclareProtocol { .. }
+            | Waive(_)
+            | Appoint(_) => Ok(()),
+        }
+    }
+
+    /// The instruction that it gives, and the further terms of a dated one.
+    #[inline]
+    pub fn instruction(&self) -> Option<(&Instruction, Option<&Dated>)> {
+        match self {
+            Self::Instruct(instruction) => Some((instruction, None)),
+            Self::InstructDated(side) => Some((&side.instruction, Some(&side.dated))),
+            _ => None,
         }
     }
 
@@ -210,7 +255,12 @@ impl Transaction {
             | Withdraw { .. }
             | SetRecoveryKey { .. }
             | ReplaceCredentials { .. }
-            | DeclareProtocol { .. } => false,
+            | DeclareProtocol { .. }
+            | Book(_)
+            | Settle(_)
+            | Waive(_)
+            | Appoint(_)
+            | InstructDated(_) => false,
         }
     }
 
@@ -249,7 +299,12 @@ impl Transaction {
             | Self::GrantMandate { .. }
             | Self::RevokeMandate { .. }
             | Self::Withdraw { .. }
-            | Self::DeclareProtocol { .. } => Vec::new(),
+            | Self::DeclareProtocol { .. }
+            | Self::Book(_)
+            | Self::Settle(_)
+            | Self::Waive(_)
+            | Self::Appoint(_)
+            | Self::InstructDated(_) => Vec::new(),
         }
     }
 }

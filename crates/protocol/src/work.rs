@@ -10,8 +10,8 @@
 //! measurements. Every number here is a rule of the protocol, like those of `limits.rs`.
 
 use crate::{
-    BatchBody, CertifiedBlock, Content, Decision, Entry, Envelope, Instruction, Notice, Parameters,
-    Transaction, codec,
+    BatchBody, CertifiedBlock, Content, Decision, Entry, Envelope, Instruction, Notice, Obligation,
+    Parameters, Transaction, codec,
 };
 
 /// A signature, or a proof of possession of an Ed25519 key.
@@ -26,6 +26,12 @@ const ROOM_FOR_ENDINGS: u64 = 24;
 /// An instruction's ending repeats it in the history. This is half of what that takes beyond the repeat,
 /// so that both together stay within twice the work.
 const ENDING_BYTES: u64 = 16;
+/// A dated instruction, which can also open an obligation, and whose ends are longer.
+const DATED_INSTRUCTION: u64 = 80;
+/// An addition to a net, or the opening of one.
+const BOOKING: u64 = 64;
+/// A leg of a `settle`, or a waiver. Most of it is room for the two events.
+const CHANGE: u64 = 256;
 /// A cancellation, which brings about one ending.
 const CANCELLATION: u64 = 48;
 /// What runs alone, and changes one account or one entry of the registry.
@@ -56,15 +62,14 @@ impl Content {
     }
 
     fn instructions(&self) -> u64 {
-        let is_instruction = |entry: &&Entry| matches!(entry.transaction, Transaction::Instruct(_));
-        self.entries.iter().filter(is_instruction).count() as u64
+        self.entries.iter().filter(|entry| entry.transaction.instruction().is_some()).count() as u64
     }
 }
 
 impl Entry {
     /// The most that it can add to an envelope's work.
     pub fn most_work(&self) -> u64 {
-        let extra = ENDING_BYTES * u64::from(matches!(self.transaction, Transaction::Instruct(_)));
+        let extra = ENDING_BYTES * u64::from(self.transaction.instruction().is_some());
         (codec::encoded_len(self) as u64 + extra).max(self.transaction.work(Envelope::MAX_SIGNERS))
     }
 }
@@ -73,17 +78,23 @@ impl Transaction {
     /// The time that it takes in an envelope with this many signers, in units of work.
     #[inline]
     pub fn work(&self, signers: usize) -> u64 {
+        // Any of the signers may be a venue that one of the two members has mandated.
+        let venues = signers.saturating_sub(1) as u64 / 2;
         match self {
             Self::Transfer { .. } | Self::Sweep { .. } => PAYMENT,
-            // Any of the signers may be a venue that one of the two members has mandated.
-            Self::Trade { .. } => PAYMENT + signers.saturating_sub(1) as u64 / 2,
+            Self::Trade { .. } => PAYMENT + venues,
+            Self::Book(_) => BOOKING + venues,
+            Self::Settle(set) => set.legs.len() as u64 * (CHANGE + venues),
+            Self::Waive(_) => CHANGE,
+            Self::InstructDated(_) => DATED_INSTRUCTION,
             Self::Instruct(_) => INSTRUCTION,
             Self::Cancel(_) => CANCELLATION,
             Self::OpenAccount { .. }
             | Self::Freeze { .. }
             | Self::Unfreeze { .. }
             | Self::GrantMandate { .. }
-            | Self::RevokeMandate { .. } => UPKEEP,
+            | Self::RevokeMandate { .. }
+            | Self::Appoint(_) => UPKEEP,
             // Each also copies and hashes a page of the list of assets.
             Self::CreateAsset { .. } | Self::Issue { .. } | Self::Redeem { .. } => 3 * UPKEEP,
             Self::RotateKey { .. } | Self::SetRecoveryKey { .. } => UPKEEP + 2 * SIGNATURE,
@@ -120,18 +131,25 @@ impl Decision {
 /// The largest block that the rules allow, with any parameters. Every reader's limits follow from these.
 impl CertifiedBlock {
     pub const MAX_TRANSACTIONS: usize = (Parameters::MAX_BLOCK_WORK / PAYMENT) as usize;
-    pub const MAX_ENDINGS: usize = Self::max_endings(Parameters::MAX_BLOCK_WORK) as usize;
+    /// Endings and events together.
+    pub const MAX_NOTICE_ITEMS: usize = Self::max_notice_items(Parameters::MAX_BLOCK_WORK) as usize;
     /// The canonical bytes of its envelopes, results and notices together. The proof comes on top.
     ///
     /// Envelopes take no more than their work. Beside them, nothing takes as much room for its work as an
-    /// instruction, with a byte for its outcome and two endings.
+    /// instruction, with a byte for its outcome and two endings. The events of the block's end take no work.
     pub const MAX_BYTES: usize = (Parameters::MAX_BLOCK_WORK
         + Parameters::MAX_BLOCK_WORK / INSTRUCTION
-        + Self::MAX_ENDINGS as u64 * Notice::MAX_BYTES_PER_ENDING)
+        + Self::max_endings(Parameters::MAX_BLOCK_WORK) * Notice::MAX_BYTES_PER_ENDING
+        + 2 * Obligation::TURNS_PER_BLOCK as u64 * Notice::MAX_BYTES_PER_EVENT)
         as usize;
 
-    /// The most endings in a block with this much work. An instruction ends two if it matches, and lets
-    /// two expire if it is left pending.
+    /// The most endings and events in a block with this much work.
+    pub const fn max_notice_items(work: u64) -> u64 {
+        Self::max_endings(work) + 2 * Obligation::TURNS_PER_BLOCK as u64
+    }
+
+    /// The most instructions that such a block ends, dated or not. An instruction ends two if it matches,
+    /// lets two expire if it is left pending, and ends one if it is an amendment.
     pub const fn max_endings(work: u64) -> u64 {
         2 * (work / INSTRUCTION) + Instruction::REMOVALS_PER_BLOCK as u64
     }

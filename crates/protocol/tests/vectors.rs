@@ -2,6 +2,9 @@
 //!
 //! To change a format on purpose, run this with `WRITE_VECTORS=1`.
 
+#[path = "vectors/clearing.rs"]
+mod clearing;
+
 use std::{env, fs};
 
 use serde::Serialize;
@@ -93,6 +96,7 @@ fn vectors() -> Value {
         "instruction": { "json": instruction(), "id": instruction().id() },
         "notices": Vec::from_iter(certified_notices),
         "block": bytes(&block),
+        "clearing": clearing::vectors(&committee),
         "pass": Pass::sign(genesis.network(), &party_key(PartyId(0)), EXPIRY, "https://one.example:8640/").to_string(),
     })
 }
@@ -217,12 +221,18 @@ fn notices() -> Vec<Notice> {
         Ending { instruction: instruction(), reference: "ALD/88231".parse().unwrap(), end },
     ];
     let second = vec![other("TRD-2027-0002", TIME, End::Cancelled { index: 301 })];
-    let notice = |(endings, number)| Notice { member: PartyId(0), number, endings };
+    let notice =
+        |(endings, number)| Notice { member: PartyId(0), number, endings, events: Vec::new() };
     [first, second].into_iter().zip(41..).map(notice).collect()
 }
 
+/// Those of protocol 1.
 fn outcomes() -> Vec<Outcome> {
-    (0..).map_while(|number| codec::decode(&[number]).ok()).collect()
+    all_outcomes().take_while(|&outcome| outcome != Outcome::Matched).collect()
+}
+
+fn all_outcomes() -> impl Iterator<Item = Outcome> {
+    (0..).map_while(|number| codec::decode(&[number]).ok())
 }
 
 /// The envelope with every kind of transaction gets every outcome.

@@ -41,20 +41,30 @@ impl Rulebook {
         &self,
         member: PartyId,
         agent: PartyId,
-        cash: u64,
-        units: u64,
+        cash: u128,
+        units: u128,
     ) -> Result<Option<(PartyId, usize, u64, u64)>, Outcome> {
         let mandates = &self.party(member).mandates;
         let Some(at) = mandates.iter().position(|it| it.venue == agent) else { return Ok(None) };
-        let counted = |limit: Option<u64>, used: u64, amount| match limit {
-            Some(limit) => {
-                need(amount <= limit.saturating_sub(used), MandateExceeded).map(|()| amount)
-            }
+        let counted = |limit: Option<u64>, used: u64, amount: u128| match limit {
+            Some(limit) => need(amount <= limit.saturating_sub(used).into(), MandateExceeded)
+                .map(|()| amount as u64),
             None => Ok(0),
         };
         let MandateStatus { limits, cash_today, units_today, .. } = mandates[at];
         let cash = counted(limits.cash_per_day, cash_today, cash)?;
         Ok(Some((member, at, cash, counted(limits.units_per_day, units_today, units)?)))
+    }
+
+    pub(crate) fn charge_mandates(
+        &mut self,
+        uses: impl IntoIterator<Item = (PartyId, usize, u64, u64)>,
+    ) {
+        for (member, at, cash, units) in uses {
+            let mandate = &mut self.party_mut(member).mandates[at];
+            mandate.cash_today += cash;
+            mandate.units_today += units;
+        }
     }
 
     pub(crate) fn authorize(

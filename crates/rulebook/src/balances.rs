@@ -52,6 +52,10 @@ impl Rulebook {
         }
     }
 
+    pub(crate) fn is_full(&self, party: PartyId) -> bool {
+        self.full.get(party.0 as usize) == Some(&true)
+    }
+
     pub(crate) fn debit(&mut self, place: Place, amount: u64) -> Result<(), Outcome> {
         let held = self.balance(place);
         let short =
@@ -67,7 +71,7 @@ impl Rulebook {
         payer: PartyId,
         sender: Option<PartyId>,
     ) -> Result<(), Outcome> {
-        let (held, is_full) = (self.balance(place), self.full.get(payer.0 as usize) == Some(&true));
+        let (held, is_full) = (self.balance(place), self.is_full(payer));
         need(!(is_full && held == 0 && amount > 0 && place.1 != AssetId::CASH), HoldingsQuota)?;
         self.change(place, (held, held + amount), sender.filter(|_| !is_full && amount > 0));
         Ok(())

@@ -43,6 +43,13 @@ impl Rulebook {
             }
         }
 
+        let events = block.notices.iter().flat_map(|notice| &notice.events);
+        for posting in
+            events.flat_map(|event| &event.postings).filter(|posting| is_watched(posting.account))
+        {
+            self.add((posting.account, posting.asset), posting.amount as u64);
+        }
+
         let holds = |own: &&tallyrun_protocol::Instruction| own.hold && is_watched(own.account);
         for own in pending.into_iter().filter(holds) {
             self.booked_holds.insert(own.id());

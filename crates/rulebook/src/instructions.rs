@@ -8,9 +8,10 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use tallyrun_protocol::{
-    AssetId, Cancellation, End, Ending, Height, Instruction, Notice,
+    AssetId, Booking, Cancellation, Dated, DatedEnd, DatedInstruction, End, Ending, Event, Height,
+    Instruction,
     Outcome::{self, *},
-    PartyId, PublicKey, Reference, Role, Side, Timestamp, TradeId,
+    PartyId, PublicKey, Reference, Role, Side, Timestamp, TradeId, What,
 };
 
 use crate::{Place, Rulebook, need};
@@ -21,6 +22,7 @@ type Key = (PartyId, PartyId, TradeId);
 #[derive(Clone, Copy)]
 struct Kept {
     instruction: Instruction,
+    dated: Option<Dated>,
     reference: Reference,
     arrival: (Height, u32),
     pending: bool,
@@ -56,15 +58,18 @@ pub(crate) struct Instructions {
     fifths: HashMap<PartyId, u64>,
     /// What this block has overwritten, and what it has ended.
     log: Vec<(Key, Option<Arc<Kept>>)>,
-    endings: Vec<Ending>,
+    pub endings: Vec<Ending>,
+    /// How many first sides it has left pending.
+    begun: usize,
 }
 
 impl Instructions {
-    pub(crate) fn savepoint(&self) -> (usize, usize) {
-        (self.log.len(), self.endings.len())
+    pub(crate) fn savepoint(&self) -> (usize, usize, usize) {
+        (self.log.len(), self.endings.len(), self.begun)
     }
 
-    pub(crate) fn roll_back(&mut self, (log, endings): (usize, usize)) {
+    pub(crate) fn roll_back(&mut self, (log, endings, begun): (usize, usize, usize)) {
+        self.begun = begun;
         self.endings.truncate(endings);
         for (key, before) in self.log.split_off(log).into_iter().rev() {
             self.replace(key, before);
@@ -153,24 +158,34 @@ impl Rulebook {
         });
         for kept in Vec::from_iter(overdue.take(count).map(|kept| **kept)) {
             if kept.pending {
-                self.end(kept, End::Expired);
+                match kept.dated {
+                    None => self.end(kept, End::Expired),
+                    Some(_) => self.end_dated(kept, DatedEnd::Expired),
+                }
             }
             self.instructions.replace(key_of(&kept.instruction), None);
             self.recount(kept.instruction.member);
         }
     }
 
-    fn recount(&mut self, member: PartyId) {
-        self.party_mut(member).used.instructions = self.instructions.fifths[&member].div_ceil(5);
+    pub(crate) fn recount(&mut self, party: PartyId) {
+        let fifths = self.instructions.fifths.get(&party).copied().unwrap_or(0);
+        self.party_mut(party).used.instructions =
+            fifths.div_ceil(5) + self.obligations.count(party);
+    }
+
+    pub(crate) fn has_room_to_keep(&self, party: PartyId) -> bool {
+        self.party(party).used.instructions < self.party(party).quotas.instructions
     }
 
     pub(crate) fn instruct(
         &mut self,
-        own: Instruction,
+        (own, dated): (Instruction, Option<Dated>),
         reference: Reference,
         signers: &[PublicKey],
     ) -> Result<Outcome, Outcome> {
         let (owner, _) = (self.member(own.account)?, self.issuer(own.asset)?);
+        self.issuer(dated.map_or(AssetId::CASH, |dated| dated.currency))?;
         self.in_role(own.member, Role::Member).and(self.in_role(own.counterparty, Role::Member))?;
         need(owner == own.member, Unauthorized)?;
         self.authorize(&[own.member], signers)?;
@@ -178,42 +193,91 @@ impl Rulebook {
         let (time, height, index) = self.now;
         need(time <= own.valid_until, ValidityEnded)?;
         need(remembered_until(&own) <= time + 31 * Timestamp::DAY_MS, TooFarAhead)?;
-        need(!self.instructions.kept.contains_key(&key_of(&own)), DuplicateInstruction)?;
+        if let Some(Dated { settle_at, net, .. }) = dated {
+            need(settle_at <= time + if net { 31 } else { 400 } * Timestamp::DAY_MS, TooFarAhead)?;
+        }
+        let new =
+            Kept { instruction: own, dated, reference, arrival: (height, index), pending: true };
+        if let Some(earlier) = self.instructions.get(&key_of(&own)) {
+            return self.amend(earlier, new);
+        }
         let other = self.instructions.get(&(own.counterparty, own.member, own.trade));
         let can_match = |other: Kept| other.pending && time <= other.instruction.valid_until;
         need(other.is_none_or(can_match), DuplicateInstruction)?;
         need(other.is_some() || time <= remembered_until(&own), SentTooLate)?;
         if let Some(other) = other {
-            self.settle(other, own, reference)?;
+            self.meet(other, new)?;
         } else {
             self.unfrozen(&[own.account])?;
+            self.instructions.begun += 1;
             if own.hold {
                 self.debit(leg(&own).0, leg(&own).1)?;
             }
         }
-        let party = self.party(own.member);
-        need(party.used.instructions < party.quotas.instructions, InstructionsQuota)?;
-        let pending = other.is_none();
-        self.instructions.put(Kept {
-            instruction: own,
-            reference,
-            arrival: (height, index),
-            pending,
-        });
-        Ok(if pending { Pending } else { Settled })
+        need(self.has_room_to_keep(own.member), InstructionsQuota)?;
+        self.instructions.put(Kept { pending: other.is_none(), ..new });
+        Ok(match (other, dated) {
+            (None, _) => Pending,
+            (Some(_), None) => Settled,
+            (Some(_), Some(_)) => Matched,
+        })
     }
 
-    fn settle(
-        &mut self,
-        kept: Kept,
-        second: Instruction,
-        reference: Reference,
-    ) -> Result<(), Outcome> {
+    fn amend(&mut self, earlier: Kept, later: Kept) -> Result<Outcome, Outcome> {
+        let (old, new) = earlier.dated.zip(later.dated).ok_or(DuplicateInstruction)?;
+        let validity = self.time()..=later.instruction.valid_until;
+        need(earlier.pending && old.revision < new.revision, DuplicateInstruction)?;
+        need(validity.contains(&earlier.instruction.valid_until), DuplicateInstruction)?;
+        self.unfrozen(&[later.instruction.account])?;
+        self.end_dated(earlier, DatedEnd::Replaced);
+        self.instructions.put(later);
+        Ok(Pending)
+    }
+
+    fn meet_dated(&mut self, sides: [Kept; 2], [first, second]: [Dated; 2]) -> Result<(), Outcome> {
+        need(first.currency == second.currency, MismatchCurrency)?;
+        need(first.settle_at == second.settle_at && first.net == second.net, MismatchDate)?;
+        let mut by_role = sides;
+        by_role.sort_by_key(|side| side.instruction.side == Side::Receive);
+        let [from, to] = by_role.map(|side| side.instruction.account);
+        let Instruction { asset, quantity, cash, trade, .. } = sides[0].instruction;
+        let Dated { currency, settle_at, net, .. } = first;
+        let terms = Booking { from, to, asset, quantity, currency, cash, settle_at };
+        let netted = net && settle_at > self.time();
+        let own = (trade, first.whole || second.whole, by_role.map(|side| side.reference));
+        let members = by_role.map(|side| side.instruction.member);
+        let new = self.obligation_of(terms, members, (!netted).then_some(own))?;
+        self.has_room_to_get(terms, &new)?;
+        self.oblige(new);
+        for (side, other) in [(sides[0], sides[1]), (sides[1], sides[0])] {
+            self.end_dated(
+                side,
+                DatedEnd::Matched { other_account: other.instruction.account, netted },
+            );
+        }
+        Ok(())
+    }
+
+    fn end_dated(&mut self, kept @ Kept { instruction, reference, .. }: Kept, end: DatedEnd) {
+        self.instructions.put(Kept { pending: false, ..kept });
+        let dated = kept.dated.expect("the caller has seen that it is dated");
+        let what = What::Instruction { end, instruction: DatedInstruction { instruction, dated } };
+        let index = (end != DatedEnd::Expired).then_some(self.now.2);
+        self.events
+            .push((instruction.member, Event { index, postings: Vec::new(), reference, what }));
+    }
+
+    fn meet(&mut self, kept: Kept, new: Kept) -> Result<(), Outcome> {
         let (first, (.., index)) = (kept.instruction, self.now);
+        let Kept { instruction: second, reference, .. } = new;
         need(first.side != second.side, MismatchSide)?;
         need(first.asset == second.asset, MismatchAsset)?;
         need(first.quantity == second.quantity, MismatchQuantity)?;
         need(first.cash == second.cash, MismatchCash)?;
+        if let Some(dated) = new.dated {
+            return self.meet_dated([kept, new], [kept.dated.ok_or(MismatchDate)?, dated]);
+        }
+        need(kept.dated.is_none(), MismatchCash)?;
         self.unfrozen(&[first.account, second.account])?;
         self.end(kept, End::Settled { index, other_account: second.account });
         let end = End::Settled { index, other_account: first.account };
@@ -234,7 +298,10 @@ impl Rulebook {
         self.authorize_alone(self.in_role(it.member, Role::Member)?, true, signers)?;
         let kept = self.instructions.get(&(it.member, it.counterparty, it.trade));
         let kept = kept.filter(|kept| kept.pending).ok_or(UnknownInstruction)?;
-        self.end(kept, End::Cancelled { index: self.now.2 });
+        match kept.dated {
+            None => self.end(kept, End::Cancelled { index: self.now.2 }),
+            Some(_) => self.end_dated(kept, DatedEnd::Cancelled),
+        }
         Ok(())
     }
 
@@ -250,25 +317,12 @@ impl Rulebook {
     }
 
     /// Ends a block.
-    pub(crate) fn close_instructions(&mut self, left_pending: usize) -> Vec<Notice> {
+    pub(crate) fn close_instructions(&mut self) {
         for ((member, ..), _) in std::mem::take(&mut self.instructions.log) {
             self.recount(member);
         }
-        self.expire(2 * left_pending);
-        let (mut endings, mut notices) =
-            (std::mem::take(&mut self.instructions.endings), Vec::new());
-        endings.sort_by_key(|it| it.instruction.member);
-        let of_members = endings.chunk_by(|a, b| a.instruction.member == b.instruction.member);
-        for endings in of_members.flat_map(|all| all.chunks(128)) {
-            let member = endings[0].instruction.member;
-            notices.push(Notice {
-                member,
-                number: self.party(member).notices,
-                endings: endings.to_vec(),
-            });
-            self.party_mut(member).notices += 1;
-        }
-        notices
+        let begun = std::mem::take(&mut self.instructions.begun);
+        self.expire(2 * begun);
     }
 
     /// In the order of their members, and then of their arrival.

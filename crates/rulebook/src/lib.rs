@@ -7,26 +7,30 @@
 mod authority;
 mod balances;
 mod booking;
+mod clearing;
 mod governance;
 mod instructions;
+mod obligations;
 mod opening;
 mod registry;
 mod seats;
 mod transactions;
 mod work;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::{HashMap, HashSet};
 use tallyrun_protocol::{
     Account, AccountId, Asset, AssetId, BlockResults, Digest, Entry, Envelope, EnvelopeResult,
-    Governors, Height, Holding, Motion, MotionId,
+    Event, Governors, Height, Holding, Motion, MotionId, Notice,
     Outcome::{self, *},
     PartyId, PublicKey, Quotas, Timestamp, Transaction,
     api::PartyStatus,
 };
 
-use self::{balances::packed, instructions::Instructions, registry::Registry};
+use self::{
+    balances::packed, instructions::Instructions, obligations::Obligations, registry::Registry,
+};
 pub use self::{opening::OpeningAccount, registry::Holder, seats::Seats};
 
 type Place = (AccountId, AssetId);
@@ -43,6 +47,9 @@ pub struct Rulebook {
     balances: HashMap<(u32, u32), u64>,
     registry: Registry,
     instructions: Instructions,
+    obligations: Obligations,
+    /// Those of this block so far, each after its member.
+    events: Vec<(PartyId, Event)>,
     /// Of the transaction that is running.
     now: (Timestamp, Height, u32),
     /// What the settled sweeps of the running envelope moved.
@@ -153,7 +160,7 @@ impl Rulebook {
         self.end_mandates();
         self.registry.motions.retain(|_, motion| time <= motion.expiry);
         self.open_instructions();
-        let (mut results, mut first_index, mut left_pending) = (Vec::new(), 0, 0);
+        let (mut results, mut first_index) = (Vec::new(), 0);
         for (envelope, payment) in envelopes.iter().zip(payments) {
             let (mut outcomes, mut created, content) = (Vec::new(), Vec::new(), envelope.content());
             let Some(within_quota) = payment else { continue };
@@ -165,10 +172,6 @@ impl Rulebook {
                     outcomes.extend(group.iter().map(|_| WorkQuota));
                 }
             }
-            let is_left_pending = |(entry, outcome): &(&Entry, &Outcome)| {
-                **outcome == Pending && matches!(entry.transaction, Transaction::Instruct(_))
-            };
-            left_pending += content.entries.iter().zip(&outcomes).filter(is_left_pending).count();
             let swept = std::mem::take(&mut self.swept);
             results.push(EnvelopeResult {
                 envelope: envelope.id(),
@@ -179,9 +182,39 @@ impl Rulebook {
             });
             first_index += content.entries.len() as u32;
         }
-        let notices = self.close_instructions(left_pending);
+        self.close_instructions();
+        for index in self.close_obligations() {
+            let result = results.iter_mut().rfind(|result| result.first_index <= index);
+            let result = result.expect("the waiver has a result");
+            result.outcomes[(index - result.first_index) as usize] = Pending;
+        }
         self.count_holdings();
-        BlockResults { envelopes: results, notices }
+        BlockResults { envelopes: results, notices: self.notices() }
+    }
+
+    fn notices(&mut self) -> Vec<Notice> {
+        let mut lists = BTreeMap::<PartyId, (Vec<_>, Vec<_>)>::new();
+        for ending in self.instructions.endings.drain(..) {
+            lists.entry(ending.instruction.member).or_default().0.push(ending);
+        }
+        for (member, event) in self.events.drain(..) {
+            lists.entry(member).or_default().1.push(event);
+        }
+        let mut notices = Vec::new();
+        for (member, (endings, events)) in lists {
+            let of_endings = endings.chunks(128).map(|some| (some.to_vec(), Vec::new()));
+            let of_events = events.chunks(128).map(|some| (Vec::new(), some.to_vec()));
+            for (endings, events) in of_endings.chain(of_events) {
+                notices.push(Notice {
+                    member,
+                    number: self.party(member).notices,
+                    endings,
+                    events,
+                });
+                self.party_mut(member).notices += 1;
+            }
+        }
+        notices
     }
 
     /// Runs one transaction outside any block, so without quotas of work and without counting holdings.
@@ -205,21 +238,19 @@ impl Rulebook {
         outcomes: &mut Vec<Outcome>,
         created: &mut Vec<u64>,
     ) {
-        use Transaction::{Cancel, Instruct, Sweep, Trade, Transfer};
+        use Transaction::{
+            Book, Cancel, Instruct, InstructDated, Settle, Sweep, Trade, Transfer, Waive,
+        };
         // One of these changes the registry only once it can no longer fail.
-        let is_simple = matches!(
-            group,
-            [Entry {
-                transaction: Transfer { .. }
-                    | Trade { .. }
-                    | Sweep { .. }
-                    | Instruct(_)
-                    | Cancel(_),
-                ..
-            }]
-        );
+        let is_simple = |entry: &Entry| {
+            let kind = &entry.transaction;
+            matches!(kind, Transfer { .. } | Trade { .. } | Sweep { .. } | Instruct(_) | Cancel(_))
+                || matches!(kind, InstructDated(_) | Book(_) | Settle(_) | Waive(_))
+        };
+        let is_simple = matches!(group, [alone] if is_simple(alone));
         let before = ((!is_simple).then(|| self.registry.clone()), self.log.len(), created.len());
         let (savepoint, swept) = (self.instructions.savepoint(), self.swept.len());
+        let (decided, events) = (self.obligations.savepoint(), self.events.len());
         let start = outcomes.len();
         for (position, entry) in group.iter().enumerate() {
             match self.apply(entry, signers, created) {
@@ -232,6 +263,8 @@ impl Rulebook {
                     created.truncate(before.2);
                     self.swept.truncate(swept);
                     self.instructions.roll_back(savepoint);
+                    self.obligations.roll_back(decided);
+                    self.events.truncate(events);
                     outcomes.truncate(start);
                     outcomes.resize(start + group.len(), LinkedFailure);
                     outcomes[start + position] = outcome;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::{HashMap, HashSet};
 use tallyrun_protocol::{
-    AccountId, AssetId, Genesis, Height, Holding, Opening, Party, PartyId,
+    AccountId, Appointment, AssetId, Genesis, Height, Holding, Mandate, Opening, Party, PartyId,
     api::MandateStatus,
     development::{MARKET_ACCOUNTS, MEMBERS, SECURITIES},
 };
@@ -13,6 +13,7 @@ use crate::{
     Rulebook, Seats,
     balances::packed,
     instructions::Instructions,
+    obligations::Obligations,
     registry::{Registry, newcomer},
 };
 
@@ -28,7 +29,14 @@ impl Rulebook {
         let Opening::Development { accounts } = genesis.opening else { panic!("not generated") };
         let mut rulebook = Self::with_accounts(genesis, &[]);
         rulebook.generated_accounts = accounts;
-        let Registry { parties, assets, .. } = &mut rulebook.registry;
+        let Registry { parties, assets, appointments, .. } = &mut rulebook.registry;
+        for &Mandate { member, venue, .. } in
+            genesis.mandates.iter().filter(|_| genesis.protocol >= 2)
+        {
+            let all =
+                Appointment { member, venue, books: true, settles: true, currency: AssetId::CASH };
+            appointments.insert((member, venue), all);
+        }
         for (member, party) in (0..MEMBERS).zip(parties) {
             party.used.accounts = (accounts - member).div_ceil(MEMBERS);
             party.used.holdings =
@@ -73,6 +81,7 @@ impl Rulebook {
             assets,
             opened: accounts.iter().map(|account| account.member).collect(),
             frozen: BTreeSet::new(),
+            appointments: BTreeMap::new(),
             governors: genesis.governors.clone(),
             motions: BTreeMap::new(),
             next_motion: 0,
@@ -87,6 +96,8 @@ impl Rulebook {
             balances,
             registry,
             instructions: Instructions::default(),
+            obligations: Obligations::default(),
+            events: Vec::new(),
             now: (genesis.time, Height(0), 0),
             swept: Vec::new(),
             full: Vec::new(),

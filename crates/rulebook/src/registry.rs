@@ -1,10 +1,10 @@
-//! All that is neither a balance nor an instruction. A group that fails goes back to a copy of it.
+//! All that is no balance, instruction or obligation. A group that fails goes back to a copy of it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tallyrun_protocol::{
-    AccountId, Asset, Credentials, Governors, Motion, MotionId, Outcome, PartyId, PartyName,
-    PublicKey, Quotas, Role, ValidatorId, api::PartyStatus,
+    AccountId, Appointment, Asset, Credentials, Governors, Motion, MotionId, Outcome, PartyId,
+    PartyName, PublicKey, Quotas, Role, ValidatorId, api::PartyStatus,
 };
 
 use crate::{Seats, need};
@@ -16,6 +16,8 @@ pub(crate) struct Registry {
     /// The members of the accounts that were not generated.
     pub opened: Vec<PartyId>,
     pub frozen: BTreeSet<AccountId>,
+    /// By member and venue.
+    pub appointments: BTreeMap<(PartyId, PartyId), Appointment>,
     pub governors: Governors,
     pub motions: BTreeMap<MotionId, Motion>,
     pub next_motion: u64,

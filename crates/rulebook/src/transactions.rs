@@ -38,19 +38,24 @@ impl Rulebook {
                 self.authorize(&agents, signers)?;
                 need(!self.party(seller).suspended && !self.party(buyer).suspended, Suspended)?;
                 self.unfrozen(&[from, to])?;
-                let sold = self.mandate_used(seller, agents[0], 0, quantity)?;
-                let bought = self.mandate_used(buyer, agents[1], cash, 0)?;
+                let sold = self.mandate_used(seller, agents[0], 0, quantity.into())?;
+                let bought = self.mandate_used(buyer, agents[1], cash.into(), 0)?;
                 self.debit((from, asset), quantity)?;
                 self.debit((to, AssetId::CASH), cash)?;
                 self.credit((to, asset), quantity, buyer, None)?;
                 self.credit((from, AssetId::CASH), cash, seller, None)?;
-                for (member, at, cash, units) in [sold, bought].into_iter().flatten() {
-                    let mandate = &mut self.party_mut(member).mandates[at];
-                    mandate.cash_today += cash;
-                    mandate.units_today += units;
-                }
+                self.charge_mandates([sold, bought].into_iter().flatten());
             }
-            Instruct(ref instruction) => return self.instruct(**instruction, *reference, signers),
+            Instruct(ref instruction) => {
+                return self.instruct((**instruction, None), *reference, signers);
+            }
+            InstructDated(ref side) => {
+                return self.instruct((side.instruction, Some(side.dated)), *reference, signers);
+            }
+            Book(ref booking) => return self.book_trade(**booking, signers),
+            Settle(ref set) => self.settle_set(&set.legs, signers)?,
+            Waive(ref waiver) => self.waive(**waiver, signers)?,
+            Appoint(appointment) => self.appoint(appointment, signers)?,
             Cancel(ref cancellation) => self.cancel(**cancellation, signers)?,
             Issue { to, asset, quantity } => {
                 let (_, issuer) = (self.member(to)?, self.issuer(asset)?);
@@ -145,5 +150,9 @@ impl Rulebook {
         for party in &mut self.registry.parties {
             party.mandates.retain(|it| it.limits.until.is_none_or(|until| self.now.0 <= until));
         }
+        let parties = &self.registry.parties;
+        self.registry.appointments.retain(|&(member, venue), _| {
+            parties[member.0 as usize].mandates.iter().any(|mandate| mandate.venue == venue)
+        });
     }
 }

@@ -65,6 +65,11 @@ fn charged_for(envelope: &Envelope) -> u64 {
         Trade { .. } => 16 + (signers - 1) / 2,
         Instruct(_) => 40,
         Cancel(_) => 48,
+        InstructDated(_) => 56,
+        Book(_) => 64 + (signers - 1) / 2,
+        Settle(set) => set.legs.len() as u64 * (256 + (signers - 1) / 2),
+        Waive(_) => 256,
+        Appoint(_) => 32,
         OpenAccount { .. } | Freeze { .. } | Unfreeze { .. } => 32,
         GrantMandate { .. } | RevokeMandate { .. } => 32,
         CreateAsset { .. } | Issue { .. } | Redeem { .. } => 96,
@@ -83,6 +88,7 @@ fn charged_for(envelope: &Envelope) -> u64 {
     let entries = envelope.content().entries.iter();
     let time = 96 * signers + entries.map(|entry| time(&entry.transaction)).sum::<u64>();
     let entries = envelope.content().entries.iter();
-    let instructions = entries.filter(|entry| matches!(entry.transaction, Instruct(_))).count();
+    let instructions =
+        entries.filter(|entry| matches!(entry.transaction, Instruct(_) | InstructDated(_))).count();
     32 + time.max((envelope.bytes().len() + 16 * instructions) as u64)
 }

@@ -1,10 +1,12 @@
-//! All accounts with their tree, the instructions and the registry: the books that the ledger works on.
+//! All accounts with their tree, the instructions, the obligations and the registry: the ledger's books.
 
 use std::sync::Arc;
 
 use tallyrun_executor::{Store, Team};
-use tallyrun_ledger::{Balance, Books, HoldingChange, Kept, Overdue, Registry, Standing, TradeKey};
-use tallyrun_protocol::api::PendingInstruction;
+use tallyrun_ledger::{
+    Balance, Books, HoldingChange, Kept, Overdue, Owed, Registry, Standing, TradeKey,
+};
+use tallyrun_protocol::api::PendingSide;
 use tallyrun_protocol::record::{PER_LEAF, Record};
 use tallyrun_protocol::{
     Account, AccountId, AccountProof, Digest, PartyId, StateSummary, Timestamp, merkle,
@@ -14,6 +16,7 @@ use crate::change_log::Changes;
 use crate::hashing;
 use crate::instructions::{self, Instructions};
 use crate::memory::{Arena, prefetch};
+use crate::obligations::{self, Obligations};
 use crate::segment::{self, Segment};
 use crate::shard::{Overwritten, Place, SHARDS, Shard};
 
@@ -25,6 +28,7 @@ pub(crate) struct Accounts {
     /// The tree over the segments' roots, as of the last rehash.
     top: merkle::Tree,
     pub instructions: Instructions,
+    pub obligations: Obligations,
     registry: Arc<Registry>,
     arena: Arena,
 }
@@ -34,6 +38,7 @@ pub(crate) struct Undo {
     count: u64,
     shards: [Vec<Overwritten>; SHARDS],
     instructions: instructions::Undo,
+    obligations: obligations::Undo,
 }
 
 /// How many segments hold this many accounts.
@@ -70,6 +75,7 @@ impl Accounts {
             shards,
             top,
             instructions,
+            obligations: Obligations::default(),
             registry: Arc::new(registry),
             arena,
         }
@@ -101,6 +107,7 @@ impl Accounts {
 
     pub(crate) fn rehash(&mut self, team: Team<'_>) {
         self.instructions.rehash(team);
+        self.obligations.rehash(team);
         let changed = self.shards.iter_mut().filter(|shard| shard.has_changed());
         if !team.map(changed, |shard| shard.rehash(self.count)).is_empty() {
             self.top = top_tree(self.segment_roots());
@@ -114,19 +121,31 @@ impl Accounts {
             count: std::mem::replace(&mut self.count_before, self.count),
             shards: self.shards.each_mut().map(Shard::take_overwritten),
             instructions: self.instructions.end_block(),
+            obligations: self.obligations.end_block(),
         };
         let changes = Changes {
             accounts: self.shards.each_mut().map(Shard::take_written).into(),
             seen,
             instructions: undo.instructions.iter().map(|shard| shard.slots()).collect(),
+            obligations: obligations::slots_of(&undo.obligations),
         };
         (undo, changes)
     }
 
     /// Takes back the last block, before which the registry was `earlier`.
     pub(crate) fn undo(&mut self, before: Undo, earlier: Arc<Registry>, team: Team<'_>) {
-        let Self { count, count_before, shards, top: _, instructions, registry, arena: _ } = self;
+        let Self {
+            count,
+            count_before,
+            shards,
+            top: _,
+            instructions,
+            obligations,
+            registry,
+            arena: _,
+        } = self;
         instructions.undo(before.instructions, team);
+        obligations.undo(before.obligations, team);
         let opened = before.count..*count;
         (*count, *count_before, *registry) = (before.count, before.count, earlier);
         team.map(shards.iter_mut().zip(before.shards), |(shard, log)| shard.undo(log));
@@ -255,10 +274,7 @@ impl Books for Accounts {
     }
 
     #[inline]
-    fn find_kept(
-        &self,
-        trades: &[TradeKey],
-    ) -> impl Iterator<Item = Option<Option<PendingInstruction>>> {
+    fn find_kept(&self, trades: &[TradeKey]) -> impl Iterator<Item = Option<Option<PendingSide>>> {
         self.instructions.find(trades)
     }
 
@@ -268,6 +284,30 @@ impl Books for Accounts {
 
     fn take_overdue(&mut self, now: Timestamp, most: usize, team: Team<'_>) -> Overdue {
         self.instructions.take_overdue(now, most, team)
+    }
+
+    #[inline]
+    fn find_owed(&self, id: &Digest) -> Option<&Owed> {
+        self.obligations.find(id)
+    }
+
+    #[inline]
+    fn prefetch_owed<'a>(&self, ids: impl Iterator<Item = &'a Digest> + Clone) {
+        self.obligations.prefetch(ids);
+    }
+
+    fn change_owed<U: Sync, O: Send>(
+        &mut self,
+        updates: &[U],
+        id: impl Fn(&U) -> &Digest + Sync,
+        apply: impl Fn(&U, &mut Option<Owed>) -> Option<O> + Sync,
+        team: Team<'_>,
+    ) -> Vec<O> {
+        self.obligations.change(updates, id, apply, team)
+    }
+
+    fn owed_in_turn(&self, now: Timestamp, most: usize) -> Vec<Digest> {
+        self.obligations.in_turn(now, most)
     }
 
     /// A segment that this leaves empty waits, outside the tree, for the next account.

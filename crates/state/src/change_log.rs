@@ -23,6 +23,7 @@ pub(crate) struct Changes {
     /// How many ids it added.
     pub seen: usize,
     pub instructions: Vec<Vec<Slot>>,
+    pub obligations: Vec<Vec<Slot>>,
 }
 
 impl State {

@@ -65,7 +65,8 @@ impl Divergence {
                 findings.push(format!("{parts} differ"));
             }
             if ours.summary.instructions != theirs.summary.instructions {
-                findings.push("the instructions that are kept differ".into());
+                findings
+                    .push("the instructions, the obligations or the appointments differ".into());
             }
             if ours.summary.seen != theirs.summary.seen {
                 findings.push("the envelopes seen differ".into());
@@ -138,6 +139,8 @@ fn accounts_at(place: Place<'_>, envelopes: &[Envelope]) -> Vec<AccountId> {
         | Issue { .. }
         | Redeem { .. } => transaction.legs().into_iter().flat_map(Legs::accounts).collect(),
         Freeze { account } | Unfreeze { account } => vec![account],
+        Book(ref booking) => vec![booking.from, booking.to],
+        InstructDated(ref side) => vec![side.instruction.account],
         Cancel(_)
         | OpenAccount { .. }
         | CreateAsset { .. }
@@ -149,7 +152,10 @@ fn accounts_at(place: Place<'_>, envelopes: &[Envelope]) -> Vec<AccountId> {
         | Withdraw { .. }
         | SetRecoveryKey { .. }
         | ReplaceCredentials { .. }
-        | DeclareProtocol { .. } => Vec::new(),
+        | DeclareProtocol { .. }
+        | Settle(_)
+        | Waive(_)
+        | Appoint(_) => Vec::new(),
     }
 }
 

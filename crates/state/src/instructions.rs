@@ -14,7 +14,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 use tallyrun_executor::{Engine, Team};
 use tallyrun_ledger::{Kept, Overdue, TradeKey};
-use tallyrun_protocol::api::{PendingInstruction, Whose};
+use tallyrun_protocol::api::{PendingSide, Whose};
 use tallyrun_protocol::{Digest, Height, PartyId, Timestamp};
 
 use self::dues::{Found, start_of};
@@ -66,7 +66,7 @@ impl Instructions {
     pub(crate) fn find(
         &self,
         trades: &[TradeKey],
-    ) -> impl Iterator<Item = Option<Option<PendingInstruction>>> {
+    ) -> impl Iterator<Item = Option<Option<PendingSide>>> {
         trades.chunks(STRIDE).flat_map(move |stride| {
             let each = || stride.iter().map(move |&trade| (&self.shards[shard_of(trade)], trade));
             each().for_each(|(shard, trade)| shard.prefetch_entry(trade));
@@ -138,10 +138,12 @@ impl Instructions {
     pub(crate) fn pending_for(
         &self,
         member: PartyId,
-        whose: Whose,
+        (whose, dated): (Whose, bool),
         first: (Height, u32),
-    ) -> impl Iterator<Item = PendingInstruction> {
-        let lists = self.shards.iter().map(|shard| shard.pending_for((member, whose), first));
+    ) -> impl Iterator<Item = PendingSide> {
+        let kinds = [false].into_iter().chain(dated.then_some(true));
+        let lists = (self.shards.iter().cartesian_product(kinds))
+            .map(|(shard, dated)| shard.pending_for((member, whose, dated), first));
         let arrival = |line: &Line<'_>| (line.due().height, line.due().index);
         lists.kmerge_by(move |one, other| arrival(one) < arrival(other)).filter_map(Line::pending)
     }

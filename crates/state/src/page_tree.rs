@@ -33,9 +33,14 @@ pub(crate) struct PageTree([Vec<[u8; 32]>; HEIGHT + 1]);
 impl PageTree {
     /// Over all of a page's leaves.
     pub(crate) fn new(leaves: &[Leaf]) -> Self {
+        Self::over(hashing::leaves(&Vec::from_iter(leaves)))
+    }
+
+    /// The same, given their digests.
+    pub(crate) fn over(leaves: Vec<[u8; 32]>) -> Self {
         assert_eq!(leaves.len(), LEAVES);
         let mut levels: [Vec<[u8; 32]>; HEIGHT + 1] = Default::default();
-        levels[0] = hashing::leaves(&Vec::from_iter(leaves));
+        levels[0] = leaves;
         for level in 1..=HEIGHT {
             let children = levels[level - 1].as_flattened().as_chunks().0;
             levels[level] = hashing::nodes(&Vec::from_iter(children));

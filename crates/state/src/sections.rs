@@ -7,16 +7,19 @@
 
 use tallyrun_protocol::Digest;
 
-/// The root of each section, as an `Option<Digest>` that is `None` while the section is empty. No version
-/// has one yet. Both the state and a snapshot's manifest fill this in.
-pub(crate) struct Sections {}
+/// The root of each section, or `None` while it is empty. Both the state and a snapshot's manifest fill this in.
+#[derive(Default)]
+pub(crate) struct Sections {
+    pub obligations: Option<Digest>,
+    pub appointments: Option<Digest>,
+}
 
 impl Sections {
     /// The summary's `instructions`, given the digest of the instructions alone.
     pub(crate) fn fold_into(self, instructions: Digest) -> Digest {
-        let Self {} = self;
+        let Self { obligations, appointments } = self;
         // A section's place in this list is hashed, so a new one goes last.
-        fold(instructions, &[])
+        fold(instructions, &[obligations, appointments])
     }
 }
 
@@ -38,7 +41,7 @@ mod tests {
 
     #[test]
     fn a_section_that_is_empty_changes_no_root() {
-        assert_eq!(Sections {}.fold_into(INSTRUCTIONS), INSTRUCTIONS);
+        assert_eq!(Sections::default().fold_into(INSTRUCTIONS), INSTRUCTIONS);
         assert_eq!(fold(INSTRUCTIONS, &[None, None]), INSTRUCTIONS);
         assert_eq!(fold(INSTRUCTIONS, &[ROOT, None]), fold(INSTRUCTIONS, &[ROOT]));
     }

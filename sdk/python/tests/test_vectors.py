@@ -19,6 +19,7 @@ KEYS = [t.SecretKey.development(0), t.SecretKey.development(100)]
 IDS = [bytes.fromhex(envelope["id"]) for envelope in VECTORS["envelopes"]]
 EXPIRY = VECTORS["envelopes"][0]["json"]["content"]["expiry"]
 FATES = VECTORS["fates"]
+CLEARING = VECTORS["clearing"]
 
 
 def fate(text: str):
@@ -31,7 +32,15 @@ def variant(fields: dict):
     if kind == "change_governors":
         add, remove = map(proven_key, values["add"]), map(bytes.fromhex, values["remove"])
         return t.ChangeGovernors(tuple(add), tuple(remove), values["threshold"])
+    if kind == "instruct_dated":
+        side = variant({"instruct": values["instruction"]})
+        return t.DatedInstruction(side, t.Dated(**values["dated"]))
+    marks = {"none": t.Unmarked(), "stopped": t.Stopped()}
     readers = {
+        "legs": lambda legs: tuple(variant({"leg": leg}) for leg in legs),
+        "obligation": bytes.fromhex,
+        "part": int,
+        "mark": lambda mark: marks[mark] if isinstance(mark, str) else variant(mark),
         "key": proven_key,
         "role": t.Role,
         "quantity": int,
@@ -93,11 +102,12 @@ def test_the_genesis_gives_the_network_id():
     assert later.network.hex() == VECTORS["network_with_protocol_2"]
 
 
-@pytest.mark.parametrize("vector", VECTORS["envelopes"])
+@pytest.mark.parametrize("vector", [*VECTORS["envelopes"], CLEARING["envelope"]])
 def test_signing_gives_the_same_bytes(vector):
     content = vector["json"]["content"]
     entries = [entry(fields) for fields in content["entries"]]
-    envelope = t.Envelope.sign(GENESIS.network, EXPIRY, int(content["nonce"]), entries, KEYS)
+    keys = [key for key in KEYS if key.public.hex() in content["signers"]]
+    envelope = t.Envelope.sign(GENESIS.network, EXPIRY, int(content["nonce"]), entries, keys)
     assert (envelope.id.hex(), bytes(envelope).hex()) == (vector["id"], vector["bytes"])
     assert t.Envelope.parse(bytes(envelope)) == envelope
 
@@ -147,7 +157,7 @@ def test_a_block_must_hold_every_envelope_from_the_index_on():
     tail = replace(block, envelope_bytes=block.envelope_bytes[1:])
     VERIFIER.blocks([tail], 300, 3)
     assert [executed.index for executed in tail.transactions(3)] == list(
-        range(3, len(t.Outcome) + 4)
+        range(3, list(t.Outcome).index(t.Outcome.MATCHED) + 4)
     )
     shuffled = replace(block, envelope_bytes=block.envelope_bytes[::-1])
     for page, height in [([tail], 300), ([shuffled], 300), ([block], 299), ([block, block], 300)]:
@@ -169,6 +179,37 @@ def test_notices_verify_for_their_own_instructions_and_numbers_only():
     for page, member, number in [([second], 0, 41), ([first], 1, 41), ([first, first], 0, 41)]:
         with pytest.raises(t.ForgeryError):
             VERIFIER.notices(page, member, number)
+
+
+def test_events_verify_and_name_their_obligations_as_the_ledger_does():
+    side = variant({"instruct_dated": CLEARING["instruction"]["json"]})
+    assert side.id.hex() == CLEARING["instruction"]["id"]
+    sent = [entry(it).transaction for it in CLEARING["envelope"]["json"]["content"]["entries"]]
+    assert next(it.net.hex() for it in sent if isinstance(it, t.Book)) == CLEARING["net"]
+    own = t.InstructionEnded(t.Matched(0, netted=False), side).obligation
+    assert own.hex() == CLEARING["obligation"]
+    assert t.Obligation.id_of_end(own, 0).hex() == CLEARING["end_for_member_0"]
+
+    def end(data):
+        VERIFIER.ending(t.CertifiedNotice.parse(data), t.Obligation.id_of_end(own, 0))
+
+    data = bytes.fromhex(CLEARING["notice"]["bytes"])
+    certified = t.CertifiedNotice.parse(data)
+    end(data)
+    VERIFIER.ending(certified, side.id)
+    assert bytes(certified) == data
+    assert [posting.amount for it in certified.notice.events for posting in it.postings] == [
+        int(posting["amount"])
+        for it in CLEARING["notice"]["notice"]["events"]
+        for posting in it["postings"]
+    ]
+    assert not survivors(data.hex(), end)
+    with pytest.raises(t.ForgeryError):
+        VERIFIER.ending(certified, t.Obligation.id_of_end(own, 1))
+    block = decode(t.CertifiedBlock, bytes.fromhex(CLEARING["block"]))
+    VERIFIER.blocks([block], certified.height)
+    assert certified.notice in block.notices
+    assert list(block.results[0].outcomes) == CLEARING["result"]["outcomes"]
 
 
 def test_no_corruption_of_a_proof_is_believed():
@@ -225,6 +266,10 @@ def test_an_amount_is_a_whole_number_of_64_bits(value):
         t.Trade(1, 2, 3, 5, 0),
         t.Instruction(1, t.Side.DELIVER, 1, 1, 3, 5, 5, "T", 0),
         t.Instruction(1, t.Side.DELIVER, 1, 2, 3, 5, 5, "T\n", 0),
+        t.Instruction(1, t.Side.DELIVER, 1, 2, 3, 5, 5, "T", 0).dated(0),
+        t.Instruction(1, t.Side.DELIVER, 1, 2, 0, 5, 5, "T@0000000000000", 0).dated(0),
+        t.Book(1, 2, 3, 5, 3, 5, 0),
+        t.Settle((t.Leg(bytes(32)), t.Leg(bytes(32), 1))),
     ],
 )
 def test_nonsense_is_not_signed(transaction):

@@ -58,12 +58,16 @@ pub(super) fn check_end(
         "{column}: {MAY_BE_CUT}, or give --rows and --total"
     );
     let is_cancel = matches!(transaction, Transaction::Cancel(_));
-    let is_instruction = matches!(transaction, Transaction::Instruct(_));
+    let is_instruction = transaction.instruction().is_some();
     let is_id = match column {
         "asset" => !is_cancel,
         "from" | "to" => !is_cancel && !is_instruction,
         "account" => is_instruction,
-        "member" | "counterparty" | "trade" => is_cancel || is_instruction,
+        "member" | "counterparty" | "trade" => {
+            is_cancel || is_instruction || matches!(transaction, Transaction::Waive(_))
+        }
+        // Without its end each of these says something else.
+        "settle_on" | "currency" | "revision" | "net" | "whole" | "obligation" | "mark" => true,
         _ => false,
     };
     ensure!(!is_id, "{column}: {MAY_BE_CUT}");
@@ -84,5 +88,6 @@ pub(super) fn check_missing_flag(
 }
 
 fn has_cash_leg(transaction: &Transaction) -> bool {
-    matches!(transaction, Transaction::Trade { .. } | Transaction::Instruct(_))
+    matches!(transaction, Transaction::Trade { .. } | Transaction::Book(_))
+        || transaction.instruction().is_some()
 }

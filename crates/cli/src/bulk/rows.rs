@@ -3,58 +3,22 @@
 use std::{ops::Range, path::Path};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use serde::{Deserialize, de::IgnoredAny};
-use tallyrun_protocol::{
-    AccountId, AssetId, Cancellation, Entry, Envelope, Instruction, Malformed, PartyId, Reference,
-    Side, TradeId, Transaction,
-};
+use tallyrun_protocol::{Entry, Envelope, Malformed};
 
 use super::{
-    doubts::{self, Amounts},
+    doubts,
+    row::Row,
     totals::{Sum, Totals},
 };
 use crate::{
-    assets::{self, Assets, Unit},
-    files, instructions, linked,
+    assets::{self, Assets},
+    files, linked,
 };
 
 /// What an envelope has for entries beside the most signers, each with a key and a signature.
 const ENVELOPE_WORK: usize = Envelope::MAX_BYTES - 100 * Envelope::MAX_SIGNERS;
 /// However short the rows are, so that an interrupted run has little in doubt.
 const ENVELOPE_ROWS: usize = 3_500;
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Row {
-    kind: Kind,
-    from: Option<AccountId>,
-    to: Option<AccountId>,
-    asset: Option<String>,
-    quantity: Option<String>,
-    cash: Option<String>,
-    member: Option<PartyId>,
-    account: Option<AccountId>,
-    counterparty: Option<PartyId>,
-    trade: Option<TradeId>,
-    valid_until: Option<String>,
-    hold: Option<bool>,
-    reference: Option<Reference>,
-    to_reference: Option<Reference>,
-    linked: Option<bool>,
-    /// Lets a trace serve as a bulk file. A trace has no symbols: its assets are ids.
-    at_us: Option<IgnoredAny>,
-}
-
-#[derive(Clone, Copy, PartialEq, Deserialize)]
-#[serde(rename_all = "snake_case")]
-enum Kind {
-    Transfer,
-    Trade,
-    Sweep,
-    Deliver,
-    Receive,
-    Cancel,
-}
 
 /// Checks every row, so that a mistake in the last one is found before the first is paid. A file is new until
 /// its journal has begun, and only then are [`doubts`] raised.
@@ -100,7 +64,7 @@ pub(crate) fn parse(
         );
         if !entry.linked {
             (group_rows, group_work) = (0, 0);
-            group = linked::Group::default();
+            std::mem::take(&mut group).finish().context("linked")?;
         }
         Ok(entry)
     })?;
@@ -128,118 +92,9 @@ pub(crate) fn next_envelope(entries: &[Entry], start: usize) -> Range<usize> {
     start..start + last + 1
 }
 
-fn given<T>(value: Option<T>, column: &str) -> Result<T> {
-    value.with_context(|| format!("this kind of row needs `{column}`"))
-}
-
-impl Row {
-    /// A column that the kind does not use must be empty, lest its author believe that it counts.
-    fn transaction(&mut self, assets: &Assets) -> Result<Transaction> {
-        let transaction = match self.kind {
-            Kind::Transfer | Kind::Trade | Kind::Sweep => self.payment(assets)?,
-            Kind::Deliver | Kind::Receive => {
-                Transaction::Instruct(self.instruction(assets)?.into())
-            }
-            Kind::Cancel => Transaction::Cancel(self.trade_and_members()?.into()),
-        };
-        let is_cancel = self.kind == Kind::Cancel;
-        let unused = [
-            ("from", self.from.is_some()),
-            ("to", self.to.is_some()),
-            ("member", self.member.is_some()),
-            ("account", self.account.is_some()),
-            ("counterparty", self.counterparty.is_some()),
-            ("trade", self.trade.is_some()),
-            ("valid_until", self.valid_until.is_some()),
-            ("hold", self.hold == Some(true)),
-            // A cancellation is of the whole instruction, whatever its terms.
-            ("asset", is_cancel && self.asset.is_some()),
-            ("quantity", is_cancel && self.quantity.is_some()),
-            ("cash", is_cancel && self.cash.is_some()),
-        ];
-        for (column, is_given) in unused {
-            ensure!(!is_given, "this kind of row has no `{column}`");
-        }
-        transaction.check()?;
-        Ok(transaction)
-    }
-
-    fn payment(&mut self, assets: &Assets) -> Result<Transaction> {
-        let (from, to) = (given(self.from.take(), "from")?, given(self.to.take(), "to")?);
-        let (asset, quantity, cash) = self.amounts(assets)?;
-        Ok(match self.kind {
-            Kind::Trade => {
-                ensure!(
-                    cash > 0,
-                    "cash: a trade needs an amount above zero; give it, or for a delivery free of \
-                     payment the kind `transfer`"
-                );
-                Transaction::Trade { from, to, asset, quantity, cash }
-            }
-            Kind::Transfer => {
-                ensure!(cash == 0, "a transfer has no cash leg; its amount is the quantity");
-                Transaction::Transfer { from, to, asset, quantity }
-            }
-            _ => {
-                ensure!((quantity, cash) == (0, 0), "a sweep moves everything, so give no amount");
-                Transaction::Sweep { from, to, asset }
-            }
-        })
-    }
-
-    fn instruction(&mut self, assets: &Assets) -> Result<Instruction> {
-        let Cancellation { member, counterparty, trade } = self.trade_and_members()?;
-        let (asset, quantity, cash) = self.amounts(assets)?;
-        Ok(Instruction {
-            member,
-            side: if self.kind == Kind::Deliver { Side::Deliver } else { Side::Receive },
-            account: given(self.account.take(), "account")?,
-            counterparty,
-            asset,
-            quantity,
-            cash,
-            trade,
-            valid_until: instructions::time(&given(self.valid_until.take(), "valid_until")?)?,
-            hold: self.hold.take().unwrap_or(false),
-        })
-    }
-
-    fn trade_and_members(&mut self) -> Result<Cancellation> {
-        Ok(Cancellation {
-            member: given(self.member.take(), "member")?,
-            counterparty: given(self.counterparty.take(), "counterparty")?,
-            trade: given(self.trade.take(), "trade")?,
-        })
-    }
-
-    fn unit(&self, assets: &Assets) -> Result<Unit> {
-        let prefix = if self.at_us.is_some() { "id:" } else { "" };
-        assets.unit(&format!("{prefix}{}", given(self.asset.as_ref(), "asset")?))
-    }
-
-    fn written_amounts(&self, assets: &Assets) -> Result<Amounts<'_>> {
-        if self.kind == Kind::Cancel {
-            return Ok(Amounts::default());
-        }
-        let unit = self.unit(assets)?;
-        Ok(Amounts {
-            quantity: self.quantity.as_deref().map(|text| (text, unit)),
-            cash: self.cash.as_deref().map(|text| (text, assets.cash_for(unit))),
-        })
-    }
-
-    fn amounts(&self, assets: &Assets) -> Result<(AssetId, u64, u64)> {
-        let unit = self.unit(assets)?;
-        let quantity = unit.value(self.quantity.as_deref().unwrap_or("0")).context("quantity")?;
-        let cash = self.cash.as_deref().filter(|text| !assets::is_free(text));
-        let cash = assets.cash_for(unit).value(cash.unwrap_or("0")).context("cash")?;
-        Ok((unit.asset, quantity, cash))
-    }
-}
-
 #[cfg(test)]
 mod tests {
-    use tallyrun_protocol::{Timestamp, development};
+    use tallyrun_protocol::*;
 
     use super::*;
 
@@ -378,6 +233,99 @@ mod tests {
         is_doubted(&group(&[transfer, cancel, &instruct]), "line 4: linked: ");
         rows(&format!("{}{transfer},\n", group(&[cancel, &instruct]))).unwrap();
         rows(&format!("{}{instruct},\n", group(&[transfer, transfer]))).unwrap();
+    }
+
+    const DATED: &str = "kind,member,account,counterparty,trade,valid_until,asset,quantity,cash,settle_on,from,to,linked";
+    const FAR_LEG: &str = "R@1803916800000,2027-03-01T16:00:00Z,S1,5,9.10,2027-03-30,,";
+
+    #[test]
+    fn a_repo_is_refused_unless_its_group_has_both_sides_of_the_far_leg() {
+        let near = "trade,,,,,,S1,5,9,,100,101,true";
+        let ours = format!("receive,member-0,100,member-1,{FAR_LEG}");
+        let theirs = format!("deliver,1,101,0,{FAR_LEG}");
+        is_doubted(&format!("{DATED}\n{near}\n{ours},\n"), "line 3: linked: ");
+        is_doubted(
+            &format!("{DATED}\n{ours},true\n{},\n", ours.replace("R@", "Q@")),
+            "line 3: linked: ",
+        );
+        let repo = rows(&format!("{DATED}\n{near}\n{ours},true\n{theirs},\n")).unwrap();
+        let (own, dated) = repo[1].transaction.instruction().unwrap();
+        assert_eq!(
+            (own.counterparty, dated.unwrap().settle_at),
+            (PartyId(1), Timestamp(1_806_364_800_000))
+        );
+    }
+
+    #[test]
+    fn the_cash_has_the_decimals_of_its_currency_and_a_currency_needs_a_date() {
+        let booked =
+            rows(&format!("{PAYMENTS},cash,currency,settle_on\nbook,1,2,USD,5,7,S2,2027-03-01\n"));
+        let Transaction::Book(booking) = &booked.unwrap()[0].transaction else { panic!() };
+        assert_eq!((booking.quantity, booking.currency, booking.cash), (500, AssetId(2), 7));
+        for (text, words) in [
+            (format!("{PAYMENTS},cash,currency\ntrade,1,2,S1,5,7,S2\n"), "has no `currency`"),
+            (
+                format!("{PAYMENTS},cash,settle_on\ntrade,1,2,S1,5,7,2027-03-01\n"),
+                "has no `settle_on`",
+            ),
+            (format!("{INSTRUCTIONS},cash,currency\ndeliver,{TERMS},7,S2\n"), "needs `settle_on`"),
+        ] {
+            assert!(format!("{:#}", rows(&text).unwrap_err()).ends_with(words), "{text}");
+        }
+    }
+
+    #[test]
+    fn a_dated_row_that_is_cut_anywhere_is_refused() {
+        let terms = "deliver,0,100,1,T@1803916800000,2027-03-01T16:00:00Z,S1,5,7";
+        for (columns, cells) in [
+            ("settle_on", "2027-03-01T16:00:00Z"),
+            ("settle_on,currency", "2027-03-01,S22"),
+            ("settle_on,revision", "2027-03-01,12"),
+            ("settle_on,net", "2027-03-01,true"),
+            ("settle_on,whole", "2027-03-01,true"),
+        ] {
+            let whole = format!("{INSTRUCTIONS},cash,{columns}\n{terms},{cells}\n");
+            let meant = rows(&whole).unwrap();
+            for cut in (0..whole.len()).map(|kept| &whole[..kept]) {
+                assert!(rows(cut).ok().is_none_or(|entries| entries == meant), "{cut}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_row_settles_a_part_or_a_set_and_a_waiver_names_signed_amounts() {
+        let [one, other] = [Digest([1; 32]), Digest([2; 32])];
+        let read = |row: String| {
+            let entries =
+                rows(&format!("kind,obligation,member,asset,quantity,cash,mark\n{row}\n"));
+            entries.ok().map(|mut entries| entries.remove(0).transaction)
+        };
+        let settle = |legs| Some(Transaction::Settle(SettlementSet { legs }));
+        let waive = |mark| {
+            Some(Transaction::Waive(Waiver { member: PartyId(3), obligation: one, mark }.into()))
+        };
+        assert_eq!(
+            read(format!("settle,{one} {other},,,,,")),
+            settle(SettlementSet::all_of([one, other]).legs)
+        );
+        assert_eq!(
+            read(format!("settle,{one},,USD,5.50,,")),
+            settle(vec![SettlementLeg { obligation: one, part: 550 }])
+        );
+        assert_eq!(
+            read(format!("waive,{one},3,S1,-4,2.00,last")),
+            waive(NewMark::Waived { quantity: -4, cash: 200, last: true })
+        );
+        assert_eq!(read(format!("waive,{one},3,,,,stopped")), waive(NewMark::Stopped));
+        for wrong in [
+            "settle,ID,,S1,0,,",
+            "settle,ID,,S1,,,",
+            "settle,ID ID,,,,,",
+            "waive,ID,3,,,,",
+            "waive,ID,3,S1,4,,stopped",
+        ] {
+            assert_eq!(read(wrong.replace("ID", &one.to_string())), None, "{wrong}");
+        }
     }
 
     #[test]

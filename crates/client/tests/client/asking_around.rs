@@ -65,7 +65,8 @@ impl History {
     /// It has a well-signed answer to everything. A page of epochs has one change.
     fn answer(&self, envelope: Digest, path: &str) -> Answer {
         let ending = Ending { instruction: sale(), reference: 7.into(), end: End::Expired };
-        let notice = Notice { member: PartyId(0), number: 0, endings: vec![ending] };
+        let notice =
+            Notice { member: PartyId(0), number: 0, endings: vec![ending], events: Vec::new() };
         let outcomes = vec![Outcome::Settled];
         let result =
             EnvelopeResult { envelope, first_index: 0, outcomes, created: vec![], swept: vec![] };

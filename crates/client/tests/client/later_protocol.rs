@@ -66,7 +66,7 @@ impl Network {
 
     fn notice(&self, number: u64, end: End) -> Vec<u8> {
         let endings = vec![Ending { instruction: sale(), reference: 7.into(), end }];
-        let notices = [Notice { member: PartyId(0), number, endings }];
+        let notices = [Notice { member: PartyId(0), number, endings, events: Vec::new() }];
         let tree = results_tree(&[], &notices);
         let [notice] = notices;
         codec::encode(&CertifiedNotice {

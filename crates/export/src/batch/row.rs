@@ -7,8 +7,9 @@ use std::{
 
 use serde_json::json;
 use tallyrun_protocol::{
-    AccountId, AssetId, Cancellation, CertifiedBlock, End, Ending, Entry, Envelope, EnvelopeResult,
-    Height, Instruction, KeyUse, Leg, Legs, Outcome, PartyId, PublicKey, Side, Transaction,
+    AccountId, AssetId, Booking, Cancellation, CertifiedBlock, DatedEnd, DatedInstruction, End,
+    Ending, Entry, Envelope, EnvelopeResult, Event, Height, Instruction, KeyUse, Leg, Legs,
+    Outcome, PartyId, PublicKey, Side, Timestamp, Transaction,
 };
 
 use crate::cells::{Json, Nullable, Text, Time};
@@ -64,10 +65,29 @@ impl Kept {
     /// Those of the instructions that the export keeps.
     pub(crate) fn endings(&self) -> impl Iterator<Item = &Ending> {
         let endings = self.block.notices.iter().flat_map(|notice| &notice.endings);
-        endings.filter(|Ending { instruction, .. }| {
-            let members = [instruction.member, instruction.counterparty];
-            self.part.as_ref().is_none_or(|(member, _)| members.contains(member))
+        endings.filter(|Ending { instruction, .. }| self.concerns(instruction))
+    }
+
+    /// The same for dated ones.
+    pub(crate) fn dated_ends(&self) -> impl Iterator<Item = (&Event, DatedEnd, &DatedInstruction)> {
+        self.block.notices.iter().flat_map(|notice| &notice.events).filter_map(|event| {
+            let (end, side) = event.instruction()?;
+            self.concerns(&side.instruction).then_some((event, end, side))
         })
+    }
+
+    /// Those of the members whose accounts the export keeps, each after its member.
+    pub(crate) fn events(&self) -> impl Iterator<Item = (PartyId, &Event)> {
+        let notices = self.block.notices.iter().filter(|notice| self.keeps(notice.member));
+        notices.flat_map(|notice| notice.events.iter().map(|event| (notice.member, event)))
+    }
+
+    fn concerns(&self, instruction: &Instruction) -> bool {
+        self.keeps(instruction.member) || self.keeps(instruction.counterparty)
+    }
+
+    fn keeps(&self, member: PartyId) -> bool {
+        self.part.as_ref().is_none_or(|&(kept, _)| kept == member)
     }
 
     pub(crate) fn common(&self) -> Common {
@@ -90,6 +110,8 @@ struct Movement {
     asset: Option<u64>,
     quantity: Option<u64>,
     cash: Option<u64>,
+    /// The currency and the date of a trade that is to settle later.
+    later: Option<(AssetId, Timestamp)>,
 }
 
 /// What else the columns say of a transaction.
@@ -118,7 +140,7 @@ impl Row<'_> {
 
     fn movement(&self) -> Movement {
         let Some(Legs { delivery, payment }) = self.entry.transaction.legs() else {
-            return Movement::default();
+            return self.promise().unwrap_or_default();
         };
         let cash = payment.and_then(|payment| {
             assert_eq!(payment.asset, AssetId::CASH, "the view `both_sides` posts it as that");
@@ -130,7 +152,28 @@ impl Row<'_> {
             asset: Some(asset.0),
             quantity: amount.units().or(self.swept),
             cash,
+            later: None,
         }
+    }
+
+    fn promise(&self) -> Option<Movement> {
+        let (trade, accounts) = if let Transaction::Book(trade) = &self.entry.transaction {
+            (**trade, [Some(trade.from), Some(trade.to)])
+        } else {
+            let (own, dated) = self.entry.transaction.instruction()?;
+            let accounts = [Side::Deliver, Side::Receive]
+                .map(|side| (side == own.side).then_some(own.account));
+            (own.dated(*dated?).trade_with(own.account), accounts)
+        };
+        let Booking { asset, quantity, currency, cash, settle_at, .. } = trade;
+        let later = Some((currency, settle_at));
+        Some(Movement {
+            accounts,
+            asset: Some(asset.0),
+            quantity: Some(quantity),
+            cash: Some(cash),
+            later,
+        })
     }
 
     fn description(&self) -> Description<'_> {
@@ -148,6 +191,12 @@ impl Row<'_> {
                 ..named("instruct")
             },
             Cancel(pair) => Description { pair: Some(**pair), ..named("cancel") },
+            Book(_) => named("book"),
+            InstructDated(own) => Description {
+                kind: None,
+                pair: Some(own.instruction.cancellation()),
+                terms: Some(&own.instruction),
+            },
             OpenAccount { .. }
             | Freeze { .. }
             | Unfreeze { .. }
@@ -160,26 +209,39 @@ impl Row<'_> {
             | Withdraw { .. }
             | SetRecoveryKey { .. }
             | ReplaceCredentials { .. }
-            | DeclareProtocol { .. } => Description::default(),
+            | DeclareProtocol { .. }
+            | Settle(_)
+            | Waive(_)
+            | Appoint(_) => Description::default(),
         }
     }
 
     pub(crate) fn write(&self, out: &mut String, common: &Common) -> fmt::Result {
         let Self { height, index, first_index, entry, outcome, created, .. } = self;
-        let Movement { mut accounts, asset, quantity, cash } = self.movement();
+        let Movement { mut accounts, asset, quantity, cash, later } = self.movement();
+        let (currency, settle_at) = later.map(|(currency, time)| (currency.0, Time(time))).unzip();
         let Description { kind, pair, terms } = self.description();
         if terms.is_some() && self.is_settled() {
             accounts = common.matched[index].map(Some);
         }
         let [from, to] = accounts.map(|account| account.map(|it| it.0));
-        let ids = [from, to, asset, pair.map(|it| it.member.0), pair.map(|it| it.counterparty.0)];
+        let ids = [
+            from,
+            to,
+            asset,
+            currency,
+            pair.map(|it| it.member.0),
+            pair.map(|it| it.counterparty.0),
+        ];
         let fits = |id: &u64| i64::try_from(*id).is_ok();
         let detail =
             (kind.is_none() || !ids.iter().flatten().all(fits)).then(|| json!(entry.transaction));
         let kind = kind.or_else(|| Some(detail.as_ref()?.as_object()?.keys().next()?));
         let kind = kind.expect("a transaction's JSON is its fields under its name");
 
-        let [from, to, asset, member, counterparty] = ids.map(|id| Nullable(id.filter(fits)));
+        let [from, to, asset, currency, member, counterparty] =
+            ids.map(|id| Nullable(id.filter(fits)));
+        let settle_at = Nullable(settle_at);
         let [quantity, cash, created] = [quantity, cash, *created].map(Nullable);
         let reference = Text(entry.reference.as_str());
         let to_reference = Nullable(entry.to_reference.as_ref().map(|it| Text(it.as_str())));
@@ -193,7 +255,7 @@ impl Row<'_> {
             out,
             "{height}\t{time}\t{index}\t{first_index}\t{from}\t{to}\t{asset}\t{quantity}\t{cash}\t\
              {reference}\t{to_reference}\t{linked}\t{kind}\t{outcome}\t{trade}\t{member}\t\
-             {counterparty}\t{valid_until}\t{side}\t{hold}\t{created}\t{detail}"
+             {counterparty}\t{valid_until}\t{side}\t{hold}\t{created}\t{detail}\t{currency}\t{settle_at}"
         )
     }
 }

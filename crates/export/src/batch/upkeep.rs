@@ -58,7 +58,7 @@ impl Upkeep {
             Transaction::Propose { ref decision } | Transaction::Approve { ref decision, .. } => {
                 self.decide(decision, id);
             }
-            // The tables of transactions and instructions have all that these do.
+            // The tables of transactions, instructions and obligations have all that these do.
             Transaction::Transfer { .. }
             | Transaction::Trade { .. }
             | Transaction::Sweep { .. }
@@ -70,7 +70,12 @@ impl Upkeep {
             | Transaction::RevokeMandate { .. }
             | Transaction::Withdraw { .. }
             | Transaction::ReplaceCredentials { .. }
-            | Transaction::DeclareProtocol { .. } => {}
+            | Transaction::DeclareProtocol { .. }
+            | Transaction::Book(_)
+            | Transaction::Settle(_)
+            | Transaction::Waive(_)
+            | Transaction::Appoint(_)
+            | Transaction::InstructDated(_) => {}
         }
     }
 

@@ -7,10 +7,10 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tallyrun_executor::{Engine, Executor};
 use tallyrun_protocol::{
-    AccountId, Asset, AssetId, Batch, BatchBody, Block, BlockBody, BlockResults, Committee,
-    Content, Decision, Digest, Entry, Envelope, Genesis, Governors, Mandate, MandateLimits, Motion,
-    NEWEST_PROTOCOL, Party, PartyId, Quotas, Role, SecretKey, Signature, Timestamp, Transaction,
-    codec,
+    AccountId, Asset, AssetId, Batch, BatchBody, Block, BlockBody, BlockResults, Booking,
+    Committee, Content, Decision, Digest, Entry, Envelope, Genesis, Governors, Mandate,
+    MandateLimits, Motion, NEWEST_PROTOCOL, Obligation, Party, PartyId, Quotas, Role, SecretKey,
+    Signature, Timestamp, Transaction, codec,
     development::{self, ISSUER},
     ed25519,
     validity::genesis_block,
@@ -35,6 +35,14 @@ pub(super) const DEEP_ASSET: u64 = 1 << 12;
 /// Member 1 has opened this many pairs of accounts. The first of each holds 21 deep assets and the second
 /// had as many, but now has 20, which fit in a page. So moving one between them changes both trees' shapes.
 pub(super) const BRINK_PAIRS: u64 = 2_048;
+
+/// Member 1 has this many nets that are due. Each opens a holding when it settles.
+pub(super) const DUE_NETS: u64 = 8 * Obligation::TURNS_PER_BLOCK as u64;
+
+pub(super) fn due_net(nth: u64) -> Booking {
+    let (from, to, asset) = (AccountId(1), AccountId(100 + nth), AssetId(1 + nth * 7 % 1_000));
+    Booking { from, to, asset, quantity: 1, currency: AssetId::CASH, cash: 1, settle_at: START + 1 }
+}
 
 pub(super) fn governor(place: u8) -> SecretKey {
     SecretKey::from_seed([place; 32])
@@ -157,6 +165,16 @@ impl Bench {
         if with_trees {
             bench.prepare(&development::party_key(PartyId(1)), (0..BRINK_PAIRS).map(take_one))?;
         }
+        for first in (0..DUE_NETS).step_by(2_048) {
+            let nets = (first..first + 2_048).map(|nth| Transaction::Book(due_net(nth).into()));
+            bench.prepare(&development::party_key(development::VENUE), nets)?;
+        }
+        while !bench
+            .state
+            .execute(&bench.block(START + 1), &[], [], &bench.executor)
+            .notices
+            .is_empty()
+        {}
         Ok(bench)
     }
 
@@ -212,7 +230,7 @@ impl Bench {
         for nth in (first..case.most_per_block).take(case.most_per_envelope) {
             let entry = (case.entry)(nth, self.dice.random_range(0..self.accounts));
             let work = match &entry.transaction {
-                Transaction::Instruct(_) => entry.most_work(),
+                Transaction::Instruct(_) | Transaction::InstructDated(_) => entry.most_work(),
                 other => other.work(signers.len()).max(codec::encoded_len(&entry) as u64),
             };
             claims += entry.transaction.new_keys().len();

@@ -1,5 +1,7 @@
 //! The costliest envelopes that we know of, for every kind of transaction.
 
+mod clearing;
+
 use clap::ValueEnum;
 use tallyrun_protocol::{
     AccountId, AssetId, Credentials, Decision, Entry, Envelope, Instruction, KeyUse, MandateLimits,
@@ -37,6 +39,11 @@ pub enum Kind {
     Sweep,
     Instruct,
     Cancel,
+    InstructDated,
+    Book,
+    Settle,
+    Waive,
+    Appoint,
     OpenAccount,
     Freeze,
     Unfreeze,
@@ -73,6 +80,11 @@ impl Kind {
             Transaction::Sweep { .. } => Self::Sweep,
             Transaction::Instruct(_) => Self::Instruct,
             Transaction::Cancel(_) => Self::Cancel,
+            Transaction::InstructDated(_) => Self::InstructDated,
+            Transaction::Book(_) => Self::Book,
+            Transaction::Settle(_) => Self::Settle,
+            Transaction::Waive(_) => Self::Waive,
+            Transaction::Appoint(_) => Self::Appoint,
             Transaction::OpenAccount { .. } => Self::OpenAccount,
             Transaction::Freeze { .. } => Self::Freeze,
             Transaction::Unfreeze { .. } => Self::Unfreeze,
@@ -285,6 +297,9 @@ impl Kind {
                     }),
                 );
                 vec![same(" of nothing", member, Outcome::UnknownInstruction, unknown), cancelled]
+            }
+            Self::InstructDated | Self::Book | Self::Settle | Self::Waive | Self::Appoint => {
+                clearing::cases(self, case)
             }
             Self::OpenAccount => {
                 let open =

@@ -25,7 +25,9 @@ const BLOCK: usize = 8_000;
 pub struct Options {
     #[arg(long, default_value_t = 1_000_000)]
     accounts: u64,
-    /// How long `market` runs before the snapshot, by block time, at 40,000 transactions a second.
+    #[arg(long, default_value_t = Kind::Market)]
+    workload: Kind,
+    /// How long it runs before the snapshot, by block time, at 40,000 transactions a second.
     #[arg(long, default_value_t = 60)]
     seconds: u64,
     /// Transactions in an envelope.
@@ -44,7 +46,7 @@ pub fn run(options: &Options) -> Result<bool> {
     println!("genesis: {:.2?}, peak memory {}", start.elapsed(), peak_memory());
 
     let mut workload =
-        Workload::new(Kind::Market, &genesis, 0)?.with_envelopes_of(options.envelope);
+        Workload::new(options.workload, &genesis, 0)?.with_envelopes_of(options.envelope);
     let (mut packer, executor) = (Packer::new(&genesis), Executor::serial());
     let mut time_block = |replica: &mut Replica| {
         let block = packer.pack(workload.draw(BLOCK));

@@ -274,6 +274,14 @@ mod tests {
     }
 
     #[test]
+    fn every_booked_trade_is_matched() {
+        assert_eq!(
+            outcomes_of("--workload booked --transactions 4001 --block 2000"),
+            "matched\n".repeat(4_001)
+        );
+    }
+
+    #[test]
     fn a_trace_keeps_its_order_and_its_identical_rows() {
         let file = tempfile::NamedTempFile::new().unwrap();
         let rows = "0,transfer,20,21,21,600,0\n0,sweep,30,9999,0,0,0\n0,transfer,20,21,21,600,0\n1,trade,3,21,5,1,1\n";

@@ -50,6 +50,9 @@ pub struct Options {
     /// Rounds to run at once, each with up to 64 threads [default: one for each core].
     #[arg(long)]
     jobs: Option<NonZeroUsize>,
+    /// Draw the workloads that have obligations, in place of the others.
+    #[arg(long)]
+    obligations: bool,
 }
 
 #[derive(Default)]
@@ -76,10 +79,11 @@ pub fn run(options: &Options) -> Result<bool> {
     let job = || {
         while read(&tally.transactions) < options.transactions && read(&tally.differences) == 0 {
             let seed = options.seed.wrapping_add(add(&tally.rounds, 1));
-            if let Err(error) = round(seed, &tally, |executor| executor) {
+            if let Err(error) = round(seed, options.obligations, &tally, |executor| executor) {
                 add(&tally.differences, 1);
+                let flag = if options.obligations { " --obligations" } else { "" };
                 println!(
-                    "{error:#}\nto repeat: tallyrun-lab soak --seed {seed} --jobs 1 --transactions 1"
+                    "{error:#}\nto repeat: tallyrun-lab soak{flag} --seed {seed} --jobs 1 --transactions 1"
                 );
             }
         }
@@ -97,13 +101,18 @@ pub fn run(options: &Options) -> Result<bool> {
     Ok(read(differences) == 0)
 }
 
-fn round<E: Engine>(seed: u64, tally: &Tally, engine: impl Fn(Executor) -> E) -> Result<()> {
+fn round<E: Engine>(
+    seed: u64,
+    obligations: bool,
+    tally: &Tally,
+    engine: impl Fn(Executor) -> E,
+) -> Result<()> {
     let rng = &mut ChaCha8Rng::seed_from_u64(seed);
-    let kind = if rng.random() {
-        Kind::Mixed
-    } else {
-        *Kind::value_variants().choose(rng).context("no kinds")?
-    };
+    let kinds = Vec::from_iter(
+        Kind::value_variants().iter().filter(|kind| kind.has_obligations() == obligations),
+    );
+    let richest = if obligations { Kind::Clearing } else { Kind::Mixed };
+    let kind = if rng.random() { richest } else { **kinds.choose(rng).context("no kinds")? };
     let (accounts, threads) = (MIN_ACCOUNTS + any_scale(rng, 21) as u64, rng.random_range(1..=64));
     let genesis = kind.adapt(genesis(accounts, rng));
     let mut rulebook = Rulebook::new(&genesis);
@@ -141,6 +150,7 @@ fn round<E: Engine>(seed: u64, tally: &Tally, engine: impl Fn(Executor) -> E) ->
             found.reruns <= found.transactions,
             "{kind}: more than two executions a transaction"
         );
+        ensure!(found.reruns == 0 || !matches!(kind, Kind::Booked), "a book has run twice");
         // Both update their roots with the same code, so a proof checks that code from scratch.
         let proof = parallel.state.prove(AccountId(rng.random_range(0..MIN_ACCOUNTS)));
         ensure!(proof.state_root() == Some(found.checkpoint.state_root), "{kind}: a stale root");
@@ -156,6 +166,11 @@ fn round<E: Engine>(seed: u64, tally: &Tally, engine: impl Fn(Executor) -> E) ->
             break;
         }
     }
+    let owed = parallel.state.obligations(Default::default(), usize::MAX);
+    ensure!(
+        owed.iter().eq(rulebook.obligations()),
+        "{kind}: other obligations are left than should be"
+    );
     Ok(())
 }
 
@@ -240,9 +255,12 @@ mod tests {
 
     #[test]
     fn a_short_soak_finds_no_difference() {
-        assert!(
-            run(&Options { transactions: 500_000, seed: 0, jobs: NonZeroUsize::new(2) }).unwrap()
-        );
+        for (transactions, obligations) in [(500_000, false), (100_000, true)] {
+            assert!(
+                run(&Options { transactions, seed: 0, jobs: NonZeroUsize::new(2), obligations })
+                    .unwrap()
+            );
+        }
     }
 
     #[test]
@@ -292,8 +310,9 @@ mod tests {
 
     #[test]
     fn a_planted_reordering_is_caught_and_named() {
-        let error =
-            (0..10).find_map(|seed| round(seed, &Tally::default(), OutOfOrder).err()).unwrap();
+        let error = (0..10)
+            .find_map(|seed| round(seed, false, &Tally::default(), OutOfOrder).err())
+            .unwrap();
         assert!(error.to_string().contains("differ at height"), "{error}");
     }
 }

@@ -1,5 +1,6 @@
 //! Workloads that each lean on the executor in a different way.
 
+mod clearing;
 mod mixed;
 
 use std::{collections::BTreeMap, fmt, num::NonZeroUsize};
@@ -52,8 +53,12 @@ pub(crate) enum Kind {
     BackToBack,
     /// `matched`, but nobody answers an instruction, and all that are given in 40 s expire at once.
     Expiring,
-    /// Every kind of transaction, linked or not, among few accounts. Many fail.
+    /// Every kind of transaction of protocol 1, linked or not, among few accounts. Many fail.
     Mixed,
+    /// A venue's trades, booked against a clearing house into a million nets.
+    Booked,
+    /// `mixed`, with half of it about obligations.
+    Clearing,
 }
 
 impl Kind {
@@ -65,6 +70,10 @@ impl Kind {
             genesis.mandates.iter_mut().for_each(|mandate| mandate.limits = limits);
         }
         genesis
+    }
+
+    pub(crate) fn has_obligations(self) -> bool {
+        matches!(self, Self::Booked | Self::Clearing)
     }
 
     fn matched(self) -> Option<Matched> {
@@ -187,6 +196,7 @@ pub(crate) struct Workload {
     proposals: Vec<Decision>,
     /// In `mixed`, all instructions that were not answers.
     instructions: Vec<Instruction>,
+    sent: clearing::Sent,
     /// Of the block that is being drawn.
     time: Timestamp,
     /// What the members of matched trades have yet to send, by its time and then its number.
@@ -212,6 +222,7 @@ impl Workload {
             governors: genesis.governors.keys.clone(),
             proposals: Vec::new(),
             instructions: Vec::new(),
+            sent: clearing::Sent::default(),
             time: genesis.time,
             messages: BTreeMap::new(),
             drawn: 0,
@@ -226,6 +237,7 @@ impl Workload {
     /// The next block.
     pub(crate) fn draw(&mut self, transactions: usize) -> Vec<Draft> {
         self.time = self.time + BLOCK_INTERVAL_MS;
+        self.sent.begin_block();
         if let Some(matched) = self.kind.matched() {
             return self.draw_matched(&matched, transactions);
         }
@@ -270,7 +282,8 @@ impl Workload {
                 return Draft { signers: vec![Signer::Party(VENUE)], entries };
             }
             Kind::Chain | Kind::Sweeps => member_of(self.holder),
-            Kind::Mixed => return self.mixed_envelope(len),
+            Kind::Mixed | Kind::Clearing => return self.mixed_envelope(len),
+            Kind::Booked => return self.booked_envelope(len),
             Kind::Uniform | Kind::AllHot | Kind::Dry => self.any_member(),
             _ => trace::sender(&self.market.draw()),
         };

@@ -296,7 +296,12 @@ impl Checker {
         let is_costly = member.is_some() && signers().any(|&signer| signer == ISSUER);
         let does_nothing =
             |outcome: &Outcome| outcome.is_failure() || is_costly && *outcome == Outcome::Pending;
-        let is_harmless = is_expected || result.outcomes.iter().all(does_nothing);
+        // The venue books and settles by appointment, and keeps no record.
+        let is_clearing = |entry: &Entry| {
+            matches!(entry.transaction, Transaction::Book(_) | Transaction::Settle(_))
+        };
+        let is_venues = member.is_none() && content.entries.iter().all(is_clearing);
+        let is_harmless = is_expected || is_venues || result.outcomes.iter().all(does_nothing);
         let found = Found { place, leaf: result.leaf(), is_harmless, is_about_validators };
         match self.awaited.remove(&envelope.id()) {
             Some(sent) => self.compare(&sent, &found),

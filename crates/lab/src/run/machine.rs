@@ -141,6 +141,13 @@ async fn conduct(
     }
     let reading = tokio::spawn(readers.clone().read_during_load());
     let changing = tokio::spawn(Changes::make_all(run.clone(), fleet.clone()));
+    // Across machines it is the part of the one that has the first member.
+    let clearing =
+        run.plan.scenario.load.clearing.filter(|_| members.iter().any(|it| it.id == PartyId(0)));
+    let clearing = spawn_blocking({
+        let run = run.clone();
+        move || clearing?.conduct(run).err().map(|error| format!("{error:#}"))
+    });
     let watching = tokio::spawn(Watch::keep(run.clone(), fleet.clone()));
     let (history, Supervised { validators_cpu_us, lab_cpu_us, packets, rss_kib, crashes }) =
         tokio::try_join!(faults.clone().inflict_all(), async { Ok(supervise(&run, fleet).await) })?;
@@ -148,6 +155,7 @@ async fn conduct(
     let mut watched = watching.await?;
     reading.await?;
     join_all(sending).await.into_iter().collect::<Result<(), _>>()?;
+    let failed_clearing = clearing.await?;
 
     let honest = Vec::from_iter(fleet.up().filter(|&id| run.plan.is_honest(id)));
     let last_words = join_all(honest.iter().map(|&id| readers.last_word(id, READY_WITHIN))).await;
@@ -185,7 +193,8 @@ async fn conduct(
     findings.verdict = readback.checker.finish(&closing, cut_short);
     let crashes =
         crashes.into_iter().chain(fleet.sites.iter().filter_map(crash_of)).chain(failed_change);
-    let crashes = crashes.map(|detail| Violation { promise: Promise::Run, detail });
+    let crashes =
+        crashes.chain(failed_clearing).map(|detail| Violation { promise: Promise::Run, detail });
     findings.verdict.violations.extend(crashes);
 
     for (site, cpu_us) in fleet.sites.iter().zip(validators_cpu_us) {

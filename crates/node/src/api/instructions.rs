@@ -3,7 +3,7 @@
 use serde::Deserialize;
 use tallyrun_protocol::{
     CertifiedNotice, Digest, Height, Notice, PartyId,
-    api::{Code, NOTICES_PAGE_BYTES, PendingInstruction, Problem, Whose},
+    api::{Code, NOTICES_PAGE_BYTES, PendingInstruction, PendingSide, Problem, Whose},
     codec,
 };
 use tokio::time::timeout_at;
@@ -21,6 +21,7 @@ use crate::{certification::ExecutedBlock, clients::problem::refuse};
 pub(crate) struct Params {
     from: u64,
     whose: Whose,
+    dated: bool,
     height: Height,
     index: u32,
     min_height: Height,
@@ -31,18 +32,23 @@ pub(crate) struct Params {
 pub(crate) async fn pending(
     caller: Caller,
     Path(member): Path<PartyId>,
-    Query(Params { whose, height, index, min_height, timeout_ms, .. }): Query<Params>,
+    Query(Params { whose, dated, height, index, min_height, timeout_ms, .. }): Query<Params>,
 ) -> Reply {
     let list = move |state: &tallyrun_state::State| {
-        let list = state.pending_for(member, whose, (height, index), PendingInstruction::PAGE);
+        let list =
+            state.pending_for(member, (whose, dated), (height, index), PendingInstruction::PAGE);
         let bytes = size_of_val(&list[..]);
         (list, bytes)
     };
     let params = accounts::Params { min_height, timeout_ms };
-    lists::read(&caller, params, list, |list, _| caller.format.reply(&list)).await
+    let reply = |list: Vec<PendingSide>, _| match dated {
+        true => caller.format.reply(&list),
+        false => caller.format.reply(&Vec::from_iter(list.iter().map(|side| side.split().0))),
+    };
+    lists::read(&caller, params, list, reply).await
 }
 
-/// There is none if the instruction does not end in time.
+/// There is none if the instruction or the obligation does not end in time.
 pub(crate) async fn ending(
     caller: Caller,
     Path(id): Path<Digest>,
@@ -118,7 +124,8 @@ async fn fill(
             break;
         }
         let notice = certified(caller, &block, position).await?;
-        held.push(address.hold(size_of_val(&notice.notice.endings[..]))?);
+        let Notice { endings, events, .. } = &notice.notice;
+        held.push(address.hold(size_of_val(&endings[..]) + size_of_val(&events[..]))?);
         bytes += codec::encoded_len(&notice);
         page.push(notice);
     }

@@ -33,6 +33,13 @@ pub(crate) async fn motions(caller: Caller, Query(params): Query<Params>) -> Rep
         .await
 }
 
+pub(crate) async fn appointments(caller: Caller, Query(params): Query<Params>) -> Reply {
+    read(&caller, params, registry, |registry, _| {
+        caller.format.reply(&Vec::from_iter(registry.appointments()))
+    })
+    .await
+}
+
 pub(crate) async fn latest(caller: Caller, Query(params): Query<Params>) -> Reply {
     let Caller { shared, format, .. } = caller;
     shared.answering()?;

@@ -9,7 +9,8 @@ use tallyrun_protocol::{CertifiedBlock, Height, Parameters};
 use crate::certification::ExecutedBlock;
 
 /// No block has more results and endings. An envelope's network, signer and signature take 128 bytes.
-const LARGEST_BLOCK: u64 = Parameters::MAX_BLOCK_WORK / 128 + CertifiedBlock::MAX_ENDINGS as u64;
+const LARGEST_BLOCK: u64 =
+    Parameters::MAX_BLOCK_WORK / 128 + CertifiedBlock::MAX_NOTICE_ITEMS as u64;
 /// How many results and endings the old blocks in memory may hold together, at some 200 bytes each.
 /// The cache refuses an item that would take more than 97% of it.
 const MAX_CACHED_RESULTS: u64 = LARGEST_BLOCK + LARGEST_BLOCK / 16;
@@ -21,7 +22,7 @@ pub(crate) struct ByResults;
 
 impl Weighter<Height, Arc<ExecutedBlock>> for ByResults {
     fn weight(&self, _: &Height, block: &Arc<ExecutedBlock>) -> u64 {
-        let endings: usize = block.notices.iter().map(|notice| notice.endings.len()).sum();
+        let endings: usize = block.notices.iter().map(|notice| notice.items()).sum();
         (block.results.len() + endings) as u64 + 8
     }
 }

@@ -83,6 +83,7 @@ pub(crate) async fn record(folder: &Path) {
     network.stop(3);
     fs::remove_dir_all(&network.config(3).data).unwrap();
     send_every_kind_of_transaction(&network).await;
+    take_obligations_through_their_lives(&network).await;
     network.until(0, |status| status.timeouts > 0).await;
     network.start(3, frames.hooks());
     network.start_the_rest().await;
@@ -139,7 +140,8 @@ pub(crate) async fn record(folder: &Path) {
 /// Those of the published vectors, by each of the parties that they name. Many fail, which pins how.
 async fn send_every_kind_of_transaction(network: &Network) {
     let vectors: Value = serde_json::from_str(VECTORS).unwrap();
-    let entries = vectors["envelopes"].as_array().unwrap().iter().flat_map(|envelope| {
+    let published = vectors["envelopes"].as_array().unwrap().iter();
+    let entries = published.chain([&vectors["clearing"]["envelope"]]).flat_map(|envelope| {
         serde_json::from_value::<Vec<Entry>>(envelope["json"]["content"]["entries"].clone())
             .unwrap()
     });
@@ -151,6 +153,52 @@ async fn send_every_kind_of_transaction(network: &Network) {
     // One that holds a proof of possession for the vectors' own network is refused.
     let verdicts = futures::future::join_all(sending).await;
     assert!(verdicts.iter().filter(|it| matches!(it, Verdict::Certified(_))).count() > 10);
+}
+
+/// A trade's own is left due, partly settled and marked, and a net open, so that the snapshots have both.
+async fn take_obligations_through_their_lives(network: &Network) {
+    use tallyrun_protocol::*;
+
+    let (keys, client) = ([0, 1].map(PartyId).map(development::party_key), network.client(0));
+    let (now, tomorrow) = (tallyrun_client::now(), tallyrun_client::now() + Timestamp::DAY_MS);
+    let (from, to, trade) = (AccountId(0), AccountId(1), TradeId::dated("T", tomorrow).unwrap());
+    let (asset, currency, quantity, cash) = (AssetId(1), AssetId::CASH, 10, 5_000);
+    let side = |member: u64, side| {
+        let (account, counterparty, member) =
+            (AccountId(member), PartyId(1 - member), PartyId(member));
+        let (valid_until, hold) = (tomorrow, false);
+        let instruction = Instruction {
+            member,
+            side,
+            account,
+            counterparty,
+            asset,
+            quantity,
+            cash,
+            trade,
+            valid_until,
+            hold,
+        };
+        Transaction::InstructDated(instruction.dated(Dated::on(now)).into())
+    };
+    let obligation = Obligation::id_of_trade([0, 1].map(PartyId), trade);
+    for transaction in [
+        side(0, Side::Deliver),
+        side(1, Side::Receive),
+        Transaction::Settle(SettlementSet { legs: vec![SettlementLeg { obligation, part: 4 }] }),
+        Transaction::Waive(
+            Waiver { member: PartyId(0), obligation, mark: NewMark::Stopped }.into(),
+        ),
+        Transaction::Book(
+            Booking { from, to, asset, quantity, currency, cash, settle_at: tomorrow }.into(),
+        ),
+    ] {
+        let envelope = client.sign(vec![Entry::new(transaction)], &keys.each_ref()).unwrap();
+        let Verdict::Certified(certified) = client.submit(&envelope, PATIENCE).await else {
+            panic!()
+        };
+        assert!(!certified.result.outcomes[0].is_failure(), "{certified:?}");
+    }
 }
 
 /// These do not pass the interceptor, so they are made as a validator would make them.

@@ -15,8 +15,9 @@ use parking_lot::Mutex;
 use tallyrun_client::now;
 use tallyrun_consensus::Message;
 use tallyrun_protocol::{
-    AccountId, AssetId, CertifiedBlock, Entry, Envelope, Height, Instruction, Outcome, Parameters,
-    PartyId, Side, Timestamp, Transaction, ValidatorId, api::Fate, codec, development,
+    AccountId, AssetId, Booking, CertifiedBlock, Entry, Envelope, Height, Instruction, Notice,
+    Obligation, Parameters, PartyId, Side, Timestamp, Transaction, ValidatorId, api::Fate, codec,
+    development,
 };
 
 use crate::{
@@ -26,8 +27,9 @@ use crate::{
     snapshots::{frequent, snapshot_above},
 };
 
+const MAX_ENDINGS: usize = CertifiedBlock::max_endings(Parameters::MAX_BLOCK_WORK) as usize;
 /// Enough for the largest block, and for a few empty ones that may come before it.
-const OVERDUE: usize = CertifiedBlock::MAX_ENDINGS + 5 * Instruction::REMOVALS_PER_BLOCK;
+const OVERDUE: usize = MAX_ENDINGS + 5 * Instruction::REMOVALS_PER_BLOCK;
 const PER_ENVELOPE: usize = 1_800;
 /// What a link's queue holds.
 const QUEUE_BYTES: usize = 32 << 20;
@@ -62,6 +64,23 @@ fn instructions(
         Envelope::sign(network, now() + 100_000, 0, entries, &[&key]).unwrap()
     };
     (0..).zip(numbers.step_by(PER_ENVELOPE)).map(envelope).collect()
+}
+
+/// More nets than a few blocks let fall due, with long amounts.
+fn nets(network: &Network, settle_at: Timestamp) -> Vec<Envelope> {
+    let envelope = |from| {
+        let book = |nth: u64| {
+            let (to, asset, currency) =
+                (AccountId(50 + nth % 4), AssetId(1 + nth / 4), AssetId::CASH);
+            let booking = Booking { from, to, asset, quantity: !0, currency, cash: !0, settle_at };
+            Entry::new(Transaction::Book(booking.into()))
+        };
+        let (network, key) =
+            (network.layout.genesis.network(), development::party_key(development::VENUE));
+        Envelope::sign(network, now() + 100_000, 0, (0..4_000).map(book).collect(), &[&key])
+            .unwrap()
+    };
+    (0..12).map(AccountId).map(envelope).collect()
 }
 
 /// What the three validators have tried to send since ordering was stopped.
@@ -101,8 +120,8 @@ impl Pause {
     }
 }
 
-/// Long instructions all become overdue while nothing is ordered. Then comes a block full of short ones,
-/// each of which lets two of those expire. Nothing, if the first did not arrive within `allowed_ms`.
+/// Long instructions become overdue, and nets due, while nothing is ordered. Then comes a block full of short
+/// ones, each of which lets two of those expire. Nothing, if the first did not arrive within `allowed_ms`.
 async fn make_largest_block(
     network: &Network,
     pause: &Mutex<Option<Pause>>,
@@ -114,10 +133,10 @@ async fn make_largest_block(
         instructions(network, first..first + OVERDUE, (52, u64::MAX, &"r".repeat(35)), deadline);
     let count = Parameters::MAX_BLOCK_WORK as usize / 64;
     let short = instructions(network, first..first + count, (30, 1, ""), deadline + 1_000_000);
-    for wave in long.chunks(12) {
+    for wave in [nets(network, deadline), long].concat().chunks(12) {
         let settling = wave.iter().enumerate().map(|(nth, it)| network.settle(nth % 3, it));
         let results = join_all(settling).await;
-        if results.iter().any(|it| it.result.outcomes[0] != Outcome::Pending) {
+        if results.iter().any(|it| it.result.outcomes[0].is_failure()) {
             return None;
         }
     }
@@ -176,7 +195,9 @@ async fn a_validator_fills_in_history_across_the_largest_block() {
     let endings: usize = block.notices.iter().map(|notice| notice.endings.len()).sum();
     let bytes = codec::encoded_len(&block) - codec::encoded_len(&block.proof);
     println!("{bytes} bytes and {endings} endings");
-    assert!(endings <= CertifiedBlock::MAX_ENDINGS && bytes <= CertifiedBlock::MAX_BYTES);
+    assert!(endings <= MAX_ENDINGS && bytes <= CertifiedBlock::MAX_BYTES);
+    let items: usize = block.notices.iter().map(Notice::items).sum();
+    assert_eq!(items - endings, 2 * Obligation::TURNS_PER_BLOCK);
 
     for peer in 0..3 {
         snapshot_above(&mut network, peer, block.height()).await;

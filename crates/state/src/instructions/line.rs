@@ -1,7 +1,7 @@
 //! A kept instruction in the form in which it is hashed and stored.
 
-use tallyrun_ledger::{Due, Kept, TradeKey};
-use tallyrun_protocol::api::PendingInstruction;
+use tallyrun_ledger::{Due, Kept, StoredSide, TradeKey};
+use tallyrun_protocol::api::PendingSide;
 use tallyrun_protocol::{Digest, Height, PartyId, Timestamp, codec};
 
 use crate::page_tree::LINE_BYTES;
@@ -46,8 +46,8 @@ impl<'a> Line<'a> {
         if let Some(whole) = pending {
             buffer.extend(trade.0.0);
             buffer.extend((whole.instruction.counterparty.0 as u32).to_le_bytes());
-            *buffer = codec::encode_into(std::mem::take(buffer), pending);
-            // What is hashed has neither the counterparty nor the option's tag.
+            *buffer = codec::encode_into(std::mem::take(buffer), &StoredSide::of(Some(whole)));
+            // What is hashed has neither the counterparty nor the tag. A dated one's terms tell it apart.
             let end = buffer.len();
             buffer.extend(trade.0.0);
             buffer.extend_from_within(LINE_BYTES + PENDING_AT + 1..end);
@@ -90,8 +90,15 @@ impl<'a> Line<'a> {
     }
 
     #[inline]
-    pub(super) fn pending(self) -> Option<PendingInstruction> {
-        postcard::from_bytes(self.terms.get(PENDING_AT..)?).expect("the terms were encoded here")
+    pub(super) fn pending(self) -> Option<PendingSide> {
+        let stored = postcard::from_bytes::<StoredSide>(self.terms.get(PENDING_AT..)?);
+        stored.expect("the terms were encoded here").pending()
+    }
+
+    /// Only of one that is pending. It goes by the tag of [`StoredSide`].
+    #[inline]
+    pub(super) fn is_dated(self) -> bool {
+        self.terms[PENDING_AT] == 2
     }
 
     /// Appends the canonical bytes of an `Option<Kept>`.

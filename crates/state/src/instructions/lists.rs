@@ -23,8 +23,8 @@ pub(super) struct Lists {
     strays: Vec<(Key, Entry)>,
 }
 
-/// A member, and which of its two lists.
-type Key = (PartyId, u8);
+/// A member, whose instructions they are, and whether they are dated.
+type Key = (PartyId, u8, bool);
 
 #[derive(Default)]
 struct List {
@@ -42,7 +42,8 @@ struct Entry {
 
 impl Entry {
     fn of(slot: Slot, line: Line<'_>) -> ([Key; 2], Self) {
-        let keys = [(line.member(), Whose::Own as u8), (line.counterparty(), Whose::Others as u8)];
+        let lists = [(line.member(), Whose::Own), (line.counterparty(), Whose::Others)];
+        let keys = lists.map(|(member, whose)| (member, whose as u8, line.is_dated()));
         (keys, Self { height: line.due().height, index: line.due().index, slot })
     }
 
@@ -130,11 +131,12 @@ impl Lists {
     /// From the height and the index `first` on.
     pub(super) fn slots(
         &self,
-        (member, whose): (PartyId, Whose),
+        (member, whose, dated): (PartyId, Whose, bool),
         first: (Height, u32),
         pages: &[Arc<Page>],
     ) -> impl Iterator<Item = Slot> {
-        let entries = self.lists.get(&(member, whose as u8)).map_or(&[][..], |list| &list.entries);
+        let entries =
+            self.lists.get(&(member, whose as u8, dated)).map_or(&[][..], |list| &list.entries);
         let start = entries.partition_point(|entry| (entry.height, entry.index) < first);
         still_pending(&entries[start..], pages).map(|entry| entry.slot)
     }

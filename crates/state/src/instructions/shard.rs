@@ -173,7 +173,7 @@ impl Shard {
 
     pub(super) fn pending_for(
         &self,
-        list: (PartyId, Whose),
+        list: (PartyId, Whose, bool),
         first: (Height, u32),
     ) -> impl Iterator<Item = Line<'_>> {
         self.lists.slots(list, first, &self.pages).map(|slot| self.line(slot))

@@ -31,7 +31,8 @@ fn pending(due: Due, dice: &mut ChaCha8Rng) -> Kept {
         hold: false,
     };
     let Due { height, index, .. } = due;
-    let whole = PendingInstruction { height, index, instruction, reference: Reference::default() };
+    let dated = index.is_multiple_of(3).then_some(tallyrun_protocol::Dated::on(due.time));
+    let whole = PendingSide { height, index, instruction, reference: Reference::default(), dated };
     Kept { trade: TradeKey(Digest(dice.random())), member, due, pending: Some(whole.into()) }
 }
 
@@ -73,9 +74,10 @@ fn check_lists(kept: &Instructions, model: &Model, first: (Height, u32)) {
     for member in (0..MEMBERS).map(PartyId) {
         let all = model.range(first..).filter_map(|(_, side)| side.pending.as_deref().copied());
         let own = all.clone().filter(|side| side.instruction.member == member);
-        assert!(kept.pending_for(member, Whose::Own, first).eq(own));
-        let others = all.filter(|side| side.instruction.counterparty == member);
-        assert!(kept.pending_for(member, Whose::Others, first).eq(others));
+        assert!(kept.pending_for(member, (Whose::Own, true), first).eq(own));
+        let others =
+            all.filter(|side| side.instruction.counterparty == member && side.dated.is_none());
+        assert!(kept.pending_for(member, (Whose::Others, false), first).eq(others));
     }
 }
 

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tallyrun_ledger::Registry;
 use tallyrun_protocol::{Checkpoint, RegistryOutline, StateSummary, codec, skip_list::Ancestry};
 
-use super::parts::{accounts, instructions, seen};
+use super::parts::{accounts, appointments, instructions, obligations, seen};
 use crate::{State, sections::Sections};
 
 /// Room in a manifest for the digests of all the segments that there can be, which take 8 MiB, and
@@ -28,8 +28,7 @@ impl Preface {
     }
 }
 
-/// Its fields are the bytes of snapshot version 3. The digests of a further part must follow them,
-/// and take no byte while that part is empty.
+/// Its fields are the bytes of snapshot version 3.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Manifest {
     preface: Preface,
@@ -39,6 +38,16 @@ pub(super) struct Manifest {
     pub registry: Arc<Registry>,
     /// It is not under the state root: the checkpoint vouches for it directly.
     pub ancestry: Ancestry,
+    /// Its bytes follow the others, unless it is empty.
+    #[serde(skip)]
+    pub later: Later,
+}
+
+/// The digests of the parts that protocol 1 lacks.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Later {
+    pub obligations: obligations::Digests,
+    pub appointments: appointments::Digests,
 }
 
 impl Manifest {
@@ -50,21 +59,33 @@ impl Manifest {
             instructions: instructions::Digests::of(state),
             registry: state.registry.clone(),
             ancestry: state.ancestry.clone(),
+            later: Later {
+                obligations: obligations::Digests::of(state),
+                appointments: appointments::Digests::of(state),
+            },
         }
     }
 
     pub(super) fn to_bytes(&self) -> Vec<u8> {
-        codec::encode(self)
+        let bytes = codec::encode(self);
+        if self.later == Later::default() { bytes } else { codec::encode_into(bytes, &self.later) }
     }
 
     /// The manifest in these bytes, if it is that of the checkpoint's state.
     pub(super) fn check(checkpoint: &Checkpoint, bytes: &[u8]) -> Option<Self> {
-        let manifest: Self = codec::decode(bytes).ok()?;
+        let (mut manifest, length) = codec::decode_start::<Self>(bytes).ok()?;
+        if length < bytes.len() {
+            let later = codec::decode(&bytes[length..]).ok();
+            manifest.later = later.filter(|later| *later != Later::default())?;
+        }
+        let Later { obligations, appointments } = &manifest.later;
+        let sections =
+            Sections { obligations: obligations.root(), appointments: appointments.root() };
         let summary = StateSummary {
             accounts: manifest.accounts.count,
             accounts_root: manifest.accounts.root()?,
             registry: manifest.registry.digest(),
-            instructions: Sections {}.fold_into(manifest.instructions.root()),
+            instructions: sections.fold_into(manifest.instructions.root()),
             seen: manifest.seen.root(),
         };
         let is_true = summary.root() == checkpoint.state_root

@@ -1,4 +1,4 @@
-//! The parts of a snapshot: the accounts, the seen ids and the instructions.
+//! The parts of a snapshot: the accounts, the seen ids, the instructions, the obligations and the appointments.
 //!
 //! Each has a module with four things: the `Digests` that it adds to the manifest, the `chunks` that
 //! it is written as, the `patches` that it adds to a delta, and a `Reader` that checks those and puts them
@@ -10,7 +10,9 @@
 //! by the digests of its leaves. A new kind of chunk must do one or the other.
 
 pub(super) mod accounts;
+pub(super) mod appointments;
 pub(super) mod instructions;
+pub(super) mod obligations;
 mod page_patch;
 pub(super) mod seen;
 mod segment_chunk;
@@ -35,7 +37,13 @@ pub(super) type Chunks = Box<dyn FusedIterator<Item = Vec<u8>> + Send + Sync>;
 
 /// Those of all parts, unless an earlier snapshot still exists.
 pub(super) fn chunks_of(state: &mut State) -> Option<Vec<Chunks>> {
-    Some(vec![accounts::chunks(state)?, seen::chunks(state), instructions::chunks(state)])
+    Some(vec![
+        accounts::chunks(state)?,
+        seen::chunks(state),
+        instructions::chunks(state),
+        obligations::chunks(state),
+        appointments::chunks(state),
+    ])
 }
 
 /// Names a chunk in all states that have it, whatever its index there: the number of its part, and its
@@ -46,7 +54,13 @@ pub(super) type ChunkKey = (u8, u128);
 pub(super) type Patches = Box<dyn Iterator<Item = (u128, Vec<u8>)> + Send + Sync>;
 
 pub(super) fn patches_of(state: &State, log: &ChangeLog, team: Team<'_>) -> Vec<Patches> {
-    vec![accounts::patches(log), seen::patches(state, log), instructions::patches(state, log, team)]
+    vec![
+        accounts::patches(log),
+        seen::patches(state, log),
+        instructions::patches(state, log, team),
+        obligations::patches(state, log, team),
+        appointments::patches(state),
+    ]
 }
 
 /// One part under construction. Every `nth` is below its `chunk_count`.
@@ -88,6 +102,8 @@ pub(super) struct Readers {
     accounts: accounts::Reader,
     seen: seen::Reader,
     instructions: instructions::Reader,
+    obligations: obligations::Reader,
+    appointments: appointments::Reader,
 }
 
 impl Readers {
@@ -97,12 +113,14 @@ impl Readers {
             accounts: accounts::Reader::new(&manifest.accounts, manifest.registry.assets().len()),
             seen: seen::Reader::new(&manifest.seen),
             instructions: instructions::Reader::new(&manifest.instructions),
+            obligations: obligations::Reader::new(&manifest.later.obligations),
+            appointments: appointments::Reader::new(&manifest.later.appointments),
         }
     }
 
-    pub(super) fn list(&self) -> [&dyn PartReader; 3] {
-        let Self { accounts, seen, instructions } = self;
-        [accounts, seen, instructions]
+    pub(super) fn list(&self) -> [&dyn PartReader; 5] {
+        let Self { accounts, seen, instructions, obligations, appointments } = self;
+        [accounts, seen, instructions, obligations, appointments]
     }
 
     /// No chunk may be missing.
@@ -112,9 +130,12 @@ impl Readers {
         checkpoint: Checkpoint,
         manifest: Manifest,
     ) -> State {
-        let Self { accounts, seen, instructions } = self;
-        let registry = Arc::unwrap_or_clone(manifest.registry);
-        let accounts = accounts.finish(instructions.finish(), registry);
+        let Self { accounts, seen, instructions, obligations, appointments } = self;
+        let mut registry = Arc::unwrap_or_clone(manifest.registry);
+        let obligations = obligations.finish();
+        registry.restore_clearing(appointments.finish(), obligations.iter());
+        let mut accounts = accounts.finish(instructions.finish(), registry);
+        accounts.obligations = obligations;
         let seen = seen.finish(checkpoint.time);
         State::assemble(network, checkpoint, manifest.ancestry, accounts, seen)
     }

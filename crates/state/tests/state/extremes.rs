@@ -58,7 +58,7 @@ fn a_change_to_one_asset_does_not_copy_or_hash_the_others() {
 }
 
 #[test]
-fn no_ending_takes_more_bytes_than_readers_allow_for_it() {
+fn no_ending_or_event_takes_more_bytes_than_readers_allow_for_it() {
     let (party, account) = (PartyId(MAX_IDS), AccountId(MAX_IDS));
     let instruction = Instruction {
         member: party,
@@ -75,6 +75,40 @@ fn no_ending_takes_more_bytes_than_readers_allow_for_it() {
     let end =
         End::Settled { index: CertifiedBlock::MAX_TRANSACTIONS as u32, other_account: account };
     let ending = Ending { instruction, reference: "x".repeat(35).parse().unwrap(), end };
-    let notice = Notice { member: party, number: u64::MAX, endings: vec![ending] };
-    assert_eq!(codec::encoded_len(&notice) as u64, Notice::MAX_BYTES_PER_ENDING);
+    let notice =
+        Notice { member: party, number: u64::MAX, endings: vec![ending], events: Vec::new() };
+    assert!(codec::encoded_len(&notice) as u64 <= Notice::MAX_BYTES_PER_ENDING);
+
+    let Instruction { asset, trade, valid_until: settle_at, .. } = instruction;
+    let with_event = |what, postings| {
+        let index = Some(CertifiedBlock::MAX_TRANSACTIONS as u32);
+        let events = vec![Event { index, postings, reference: ending.reference, what }];
+        codec::encoded_len(&Notice { endings: Vec::new(), events, ..notice }) as u64
+    };
+    let instruction = instruction.dated(Dated { currency: asset, ..Dated::on(settle_at) });
+    let end = DatedEnd::Matched { other_account: account, netted: true };
+    assert_eq!(
+        with_event(What::Instruction { end, instruction }, Vec::new()),
+        Notice::MAX_BYTES_PER_ENDING
+    );
+
+    let side = Obligor { account, member: party, mark: Mark::Waived };
+    let obligation = Obligation {
+        id: Digest::ZERO,
+        low: side,
+        high: side,
+        asset,
+        currency: asset,
+        settle_at,
+        quantity: i128::MIN,
+        cash: i128::MIN,
+        trades: u64::MAX,
+        whole: true,
+        trade: Some(trade),
+        due_since: Some(settle_at),
+    };
+    let postings =
+        vec![Posting { account, other_account: Some(account), asset, amount: i128::MIN }; 2];
+    let longest = with_event(What::Obligation { change: Change::Settled, obligation }, postings);
+    assert!(longest <= Notice::MAX_BYTES_PER_EVENT, "{longest}");
 }

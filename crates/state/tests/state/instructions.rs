@@ -100,7 +100,7 @@ fn the_second_side_settles_both_legs_or_is_told_which_term_differs() {
     let notice = |instruction: Instruction, other| {
         let end = End::Settled { index: 5, other_account: AccountId(other) };
         let ending = Ending { instruction, reference: Reference::default(), end };
-        Notice { member: instruction.member, number: 0, endings: vec![ending] }
+        Notice { member: instruction.member, number: 0, endings: vec![ending], events: Vec::new() }
     };
     assert_eq!(executed.notices, [notice(sell("T"), 21), notice(buy("T"), 20)]);
     let root = results_tree(&executed.results, &executed.notices).root();
@@ -215,7 +215,8 @@ fn only_its_owner_cancels_an_instruction_and_a_pair_uses_an_id_once() {
     ]);
     assert_eq!([position(&chain, 20, 21), position(&chain, 21, 0)], [(400, 0), (CASH - 500, 0)]);
     assert_eq!(ends(&executed)[0], (holding(sell("T")), "cancelled"));
-    let list = |member, whose| chain.state.pending_for(PartyId(member), whose, (Height(0), 0), 9);
+    let list =
+        |member, whose| chain.state.pending_for(PartyId(member), (whose, false), (Height(0), 0), 9);
     assert_eq!((list(20, Whose::Own).len(), list(20, Whose::Own)), (1, list(22, Whose::Others)));
     assert!(list(21, Whose::Others).is_empty() && list(22, Whose::Own).is_empty());
 }
@@ -619,7 +620,8 @@ fn one_member_cannot_push_anothers_instruction_off_the_first_page_of_those_that_
     assert!(flood.outcomes.iter().all(|it| *it == Pending));
     assert_eq!(chain.run(&[key(20)], &[give(sell("T"))]).outcomes, [Pending]);
     let is_listed = |limit| {
-        let list = chain.state.pending_for(PartyId(21), Whose::Others, (Height(0), 0), limit);
+        let list =
+            chain.state.pending_for(PartyId(21), (Whose::Others, false), (Height(0), 0), limit);
         list.iter().any(|it| it.instruction == sell("T"))
     };
     assert!(is_listed(usize::MAX));

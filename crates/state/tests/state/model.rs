@@ -1,6 +1,7 @@
 //! The ledger against the rulebook, on one thread, on three with blocks that are taken back, and after
 //! restarts from snapshots.
 
+mod clearing;
 mod dice;
 
 use std::collections::BTreeMap;
@@ -59,6 +60,21 @@ const FAILURES: [Outcome; 35] = [
     LedgerFull,
 ];
 
+/// And with obligations, each of these too.
+const OF_CLEARING: [Outcome; 11] = [
+    Matched,
+    MismatchCurrency,
+    MismatchDate,
+    NetClosed,
+    UnknownObligation,
+    NotDue,
+    BadPart,
+    ObligationTaken,
+    AlreadyMarked,
+    NoMandate,
+    NotMarked,
+];
+
 /// The date in the trade's id, if it has one.
 fn date_of(instruction: &Instruction) -> Option<u64> {
     let (_, digits) = instruction.trade.as_str().rsplit_once('@')?;
@@ -82,6 +98,8 @@ fn check(model: &Rulebook, state: &State, keys_in_play: &[PublicKey]) {
     }
     let pending = state.pending_instructions().into_iter().map(|open| open.instruction);
     assert_eq!(Vec::from_iter(pending), model.pending_instructions());
+    assert!(state.obligations(Default::default(), usize::MAX).iter().eq(model.obligations()));
+    assert!(registry.appointments().eq(model.appointments()));
     assert!(registry.motions().eq(model.motions()));
     assert_eq!(registry.governors(), model.governors());
     assert_eq!(&**registry.epoch(), model.seats().epoch());
@@ -171,14 +189,43 @@ fn block_at(state: &State, time: u64, closes: bool) -> Block {
 
 #[test]
 fn the_ledger_does_what_its_rules_say() {
+    let (tally, _) = compare(15, None);
+    let missed = Vec::from_iter(FAILURES.iter().filter(|it| !tally.contains_key(it)));
+    assert!(missed.iter().all(|it| matches!(it, MotionsQuota | LedgerFull)), "none was {missed:?}");
+}
+
+#[test]
+fn the_ledger_does_what_its_rules_say_about_obligations() {
+    let (tally, events) = compare(18, Some(0.7));
+    let missed = Vec::from_iter(OF_CLEARING.iter().filter(|outcome| !tally.contains_key(outcome)));
+    assert!(
+        missed.is_empty() && events.len() == 9,
+        "none was {missed:?}, and the events were {events:?}"
+    );
+}
+
+/// Returns how often each outcome and each kind of event came about.
+fn compare(
+    count: u64,
+    clearing: Option<f64>,
+) -> (BTreeMap<Outcome, u64>, BTreeMap<&'static str, u64>) {
+    let mut events = BTreeMap::new();
     let keys = Vec::from_iter((1..48).map(|seed| SecretKey::from_seed([seed; 32]).public()));
     let template = development::genesis(1, 0, Timestamp(3 * DAY - 20_000));
     let (serial, parallel) = (Executor::serial(), Executor::new(3).with_grain(NonZeroUsize::MIN));
     let (folder, mut tally) = (tempfile::tempdir().unwrap(), BTreeMap::<Outcome, u64>::new());
     let (file, mut epochs, mut dropped) = (folder.path().join("balances.csv"), 0, 0);
-    for seed in seeds(15) {
+    for seed in seeds(count) {
         let (rng, upkeep) = (ChaCha8Rng::seed_from_u64(seed), [0.02, 0.1, 0.4][seed as usize % 3]);
-        let dice = &mut Dice { rng, keys: keys.clone(), sent: Vec::new(), upkeep, now: 0 };
+        let dice = &mut Dice {
+            rng,
+            keys: keys.clone(),
+            sent: Vec::new(),
+            dated: Vec::new(),
+            clearing,
+            upkeep,
+            now: 0,
+        };
         let (genesis, mut model) = found(dice, &template, &file);
         let [mut plain, mut hasty, mut restarted] =
             [(); 3].map(|()| State::genesis(&genesis, Some(&file)).unwrap());
@@ -188,7 +235,7 @@ fn the_ledger_does_what_its_rules_say() {
             let step = *[1, 1, 500, 1_000, 1_000, 2_500].choose(&mut dice.rng).unwrap();
             let now = model.time().0
                 + if dice.rng.random_bool(0.04) {
-                    DAY * dice.rng.random_range(1..20)
+                    DAY * dice.rng.random_range(1..if clearing.is_some() { 70 } else { 20 })
                 } else {
                     step
                 };
@@ -257,6 +304,13 @@ fn the_ledger_does_what_its_rules_say() {
                     assert!(earlier.is_none_or(|until| until < now), "seed {seed}: twice {it:?}");
                 }
             }
+            for event in notices.iter().flat_map(|notice| &notice.events) {
+                let name = match event.what {
+                    What::Obligation { change, .. } => change.name(),
+                    What::Instruction { end, .. } => end.name(),
+                };
+                *events.entry(name).or_default() += 1;
+            }
             dropped += envelopes.len() - results.len();
             results
                 .iter()
@@ -265,8 +319,7 @@ fn the_ledger_does_what_its_rules_say() {
             previous = envelopes;
         }
     }
-    let missed = Vec::from_iter(FAILURES.iter().filter(|it| !tally.contains_key(it)));
-    assert!(missed.iter().all(|it| matches!(it, MotionsQuota | LedgerFull)), "none was {missed:?}");
     println!("{} transactions: {tally:?}", tally.values().sum::<u64>());
-    println!("{epochs} changes of epoch, {dropped} dropped envelopes");
+    println!("{epochs} changes of epoch, {dropped} dropped envelopes, events: {events:?}");
+    (tally, events)
 }

@@ -23,7 +23,10 @@ fn a_file_builds_the_same_state_as_the_rules_it_was_written_from() {
     };
     let rows: String = (0..20_000).flat_map(rows_of).collect();
     let state = open_with(&rows, &rows).unwrap();
-    assert_eq!(state.summary(), Chain::new(20_000, 1).state.summary());
+    // Only those rules give appointments, and only from protocol 2 on.
+    let ruled = |protocol| State::genesis(&Genesis { protocol, ..genesis(20_000) }, None).unwrap();
+    let instructions = ruled(1).summary().instructions;
+    assert_eq!(state.summary(), StateSummary { instructions, ..ruled(2).summary() });
     assert_eq!(
         state.registry().supply(AssetId::CASH),
         16 * 10_u64.pow(15) + 19_984 * 10_u64.pow(8)

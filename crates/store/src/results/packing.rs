@@ -103,7 +103,7 @@ pub(super) fn pack(notices: &[Notice], time: Timestamp, team: Team<'_>) -> Vec<V
     team.map(pieces.clone(), |piece| piece.for_each(|notice| deliveries.note(notice)));
     team.map(pieces, |piece| {
         notices[piece].iter().fold(Vec::new(), |mut bytes, notice| {
-            let bare = Notice { endings: Vec::new(), ..*notice };
+            let bare = Notice { endings: Vec::new(), events: notice.events.clone(), ..*notice };
             bytes = codec::encode_into(bytes, &(notice.endings.len(), bare));
             let packed = notice.endings.iter().map(|ending| deliveries.pack(ending));
             packed.fold(bytes, |bytes, packed| codec::encode_into(bytes, &packed))
@@ -213,7 +213,12 @@ mod tests {
 
     /// Of 2,000 settled trades. So many endings in a hundred are changed, mostly as no ledger would.
     fn notices(odd_percent: u32, dice: &mut ChaCha8Rng) -> Vec<Notice> {
-        let empty = |member| Notice { member: PartyId(member), number: 7, endings: Vec::new() };
+        let empty = |member| Notice {
+            member: PartyId(member),
+            number: 7,
+            endings: Vec::new(),
+            events: Vec::new(),
+        };
         let mut notices = Vec::from_iter((0..40).map(empty));
         for index in 0..2_000 {
             let [deliverer, receiver] = [(); 2].map(|()| PartyId(dice.random_range(0..40)));

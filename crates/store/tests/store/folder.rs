@@ -46,7 +46,8 @@ fn a_folder_keeps_format_4_until_it_is_raised_and_then_holds_both_kinds_of_recor
     let (dir, config) = (scratch(), Config { ids_per_run: 1, ..config(2000) });
     let format = || fs::read_to_string(dir.path().join("FORMAT")).unwrap();
     let with_notice = |height| {
-        let notice = Notice { member: PartyId(1), number: height, endings: Vec::new() };
+        let notice =
+            Notice { events: Vec::new(), member: PartyId(1), number: height, endings: Vec::new() };
         BlockResults { notices: vec![notice], ..results(height, 2) }
     };
     for height in 1..=6 {

@@ -22,6 +22,7 @@ U8 = Annotated[int, 8]
 U16 = Annotated[int, 16]
 U32 = Annotated[int, 32]
 U64 = Annotated[int, 64]
+I128 = Annotated[int, "signed"]
 Bytes32 = Annotated[bytes, 32]
 Bytes64 = Annotated[bytes, 64]
 Bytes96 = Annotated[bytes, 96]
@@ -78,6 +79,10 @@ class Canonical:
         return encode(self)
 
 
+class Sized:
+    """In a union, its bytes begin with their length, so that a reader can step over them."""
+
+
 class _Source:
     def __init__(self, data: bytes) -> None:
         self.data = data
@@ -99,7 +104,7 @@ class _Source:
 
     def varint(self, bits: int = 64) -> int:
         value = 0
-        for count, byte in enumerate(self.data[self.at : self.at + 10]):
+        for count, byte in enumerate(self.data[self.at : self.at + bits // 7 + 1]):
             value |= (byte & 0x7F) << (7 * count)
             if byte < 0x80:
                 if value >> bits or (count and not byte):
@@ -126,6 +131,10 @@ def _codec(hint: Any) -> _Codec:
     origin, arguments = typing.get_origin(hint), typing.get_args(hint)
     if origin is Annotated:
         base, size = arguments
+        if size == "signed":
+            return _Codec(_write_signed, _read_signed)
+        if size is Sized:
+            return _sized(_codec(base))
         return _integer(size) if base is int else _array(size)
     if origin is tuple and isinstance(arguments[0], enum.EnumType):
         return _choices(list(arguments[0]))
@@ -158,6 +167,32 @@ def _integer(bits: int) -> _Codec:
             _write_varint(out, value)
 
     return _Codec(write, lambda source: source.take(1)[0] if bits == 8 else source.varint(bits))
+
+
+def _write_signed(out: bytearray, value: int) -> None:
+    if not isinstance(value, int) or value >> 127 not in (0, -1):
+        raise MalformedError(f"{value!r} is not a whole number from -2^127 to 2^127-1")
+    _write_varint(out, (value << 1) ^ (value >> 127))
+
+
+def _read_signed(source: _Source) -> int:
+    zigzag = source.varint(128)
+    return (zigzag >> 1) ^ -(zigzag & 1)
+
+
+def _sized(inner: _Codec) -> _Codec:
+    def write(out: bytearray, value: Any) -> None:
+        inner.write(part := bytearray(), value)
+        _write_bytes(out, bytes(part))
+
+    def read(source: _Source) -> Any:
+        length, start = source.varint(), source.at
+        value = inner.read(source)
+        if source.at != start + length:
+            raise MalformedError("a value is not as long as it says")
+        return value
+
+    return _Codec(write, read)
 
 
 def _array(length: int) -> _Codec:
@@ -253,9 +288,15 @@ def _union(variants: tuple[type, ...]) -> _Codec:
     def write(out: bytearray, value: Any) -> None:
         variant: Any = by_type.get(type(value), type(value))
         tag.write(out, variant)
-        _codec(variant).write(out, value)
+        _variant(variant).write(out, value)
 
-    return _Codec(write, lambda source: _codec(tag.read(source)).read(source))
+    return _Codec(write, lambda source: _variant(tag.read(source)).read(source))
+
+
+@functools.cache
+def _variant(hint: Any) -> _Codec:
+    is_sized = isinstance(hint, type) and issubclass(hint, Sized)
+    return _sized(_codec(hint)) if is_sized else _codec(hint)
 
 
 def _struct(cls: Any) -> _Codec:

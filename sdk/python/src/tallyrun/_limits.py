@@ -4,8 +4,9 @@ See "Limits on answers" in docs/wire.md.
 """
 
 MAX_TRANSACTIONS = 524_288
-MAX_ENDINGS = 278_528
-MAX_BLOCK_BYTES = 54_198_272
+MAX_NOTICE_ITEMS = 294_912
+"""Endings and events together."""
+MAX_BLOCK_BYTES = 65_568_768
 
 MAX_RESULT_BYTES = 768 << 10
 MAX_PART_BYTES = 128 << 10

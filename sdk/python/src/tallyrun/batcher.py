@@ -13,7 +13,7 @@ from .envelope import Entry, Envelope
 from .errors import TallyrunError
 from .keys import Signer
 from .proofs import Certified, Outcome
-from .transactions import Transaction
+from .transactions import Settle, Transaction
 from .verdicts import Unknown, Verdict
 
 # That many of the longest entries still fit in an envelope with the most signers.
@@ -75,10 +75,14 @@ class Batcher:
         entry = Entry(reference, False, transaction)
         encode(entry)
         entry.check()
+        # One of these can take as much work as a whole envelope of others.
+        is_alone = isinstance(transaction, Settle)
+        if is_alone:
+            self.flush()
         loop = asyncio.get_running_loop()
         future: asyncio.Future[Batched] = loop.create_future()
         self._gathered.append((entry, future))
-        if len(self._gathered) == _MAX_ENTRIES:
+        if is_alone or len(self._gathered) == _MAX_ENTRIES:
             self.flush()
         elif self._timer is None:
             self._timer = loop.call_later(self._linger, self.flush)

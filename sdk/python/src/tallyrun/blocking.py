@@ -10,9 +10,10 @@ from .client import DEFAULT_TIMEOUT, Client
 from .envelope import Entry, Envelope
 from .keys import Signer
 from .lists import Listed
-from .notices import PendingInstruction
+from .notices import PendingInstruction, PendingSide
+from .obligations import DuePlace, ListedObligation
 from .proofs import CertifiedNotice, CheckpointProof, Executed
-from .transactions import Instruction, Transaction
+from .transactions import DatedInstruction, Instruction, Transaction
 from .verdicts import Verdict
 
 T = TypeVar("T")
@@ -77,7 +78,10 @@ class BlockingClient:
         return self._iterate(self._client.follow(height, index, timeout=timeout))
 
     def ending(
-        self, instruction: Instruction | bytes, *, timeout: float = DEFAULT_TIMEOUT
+        self,
+        instruction: Instruction | DatedInstruction | bytes,
+        *,
+        timeout: float = DEFAULT_TIMEOUT,
     ) -> CertifiedNotice:
         return self._run(self._client.ending(instruction, timeout=timeout))
 
@@ -90,6 +94,26 @@ class BlockingClient:
         self, member: int, *, of_others: bool = False, timeout: float = DEFAULT_TIMEOUT
     ) -> Listed[PendingInstruction]:
         return self._run(self._client.instructions(member, of_others=of_others, timeout=timeout))
+
+    def pending_sides(
+        self, member: int, *, of_others: bool = False, timeout: float = DEFAULT_TIMEOUT
+    ) -> Listed[PendingSide]:
+        return self._run(self._client.pending_sides(member, of_others=of_others, timeout=timeout))
+
+    def obligations(
+        self,
+        member: int | None = None,
+        *,
+        due: bool | None = None,
+        after: DuePlace | None = None,
+        timeout: float = DEFAULT_TIMEOUT,
+    ) -> Listed[ListedObligation]:
+        return self._run(self._client.obligations(member, due=due, after=after, timeout=timeout))
+
+    def obligation_end(
+        self, obligation: bytes, member: int, *, timeout: float = DEFAULT_TIMEOUT
+    ) -> CertifiedNotice:
+        return self._run(self._client.obligation_end(obligation, member, timeout=timeout))
 
     def _iterate(self, stream: AsyncIterator[T]) -> Iterator[T]:
         async def step() -> T:

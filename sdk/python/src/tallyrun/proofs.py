@@ -21,7 +21,7 @@ from ._codec import (
     write_part,
 )
 from ._hashing import Path, digest
-from ._limits import MAX_ENDINGS, MAX_PART_BYTES, MAX_RESULT_BYTES, MAX_TRANSACTIONS
+from ._limits import MAX_NOTICE_ITEMS, MAX_PART_BYTES, MAX_RESULT_BYTES, MAX_TRANSACTIONS
 from .envelope import Entry, Envelope
 from .errors import MalformedError
 from .notices import End, Notice
@@ -68,6 +68,17 @@ class Outcome(enum.StrEnum):
     UNSOUND_GOVERNORS = enum.auto()
     SENT_TOO_LATE = enum.auto()
     TOO_FAR_AHEAD = enum.auto()
+    MATCHED = enum.auto()
+    MISMATCH_CURRENCY = enum.auto()
+    MISMATCH_DATE = enum.auto()
+    NET_CLOSED = enum.auto()
+    UNKNOWN_OBLIGATION = enum.auto()
+    NOT_DUE = enum.auto()
+    BAD_PART = enum.auto()
+    OBLIGATION_TAKEN = enum.auto()
+    ALREADY_MARKED = enum.auto()
+    NO_MANDATE = enum.auto()
+    NOT_MARKED = enum.auto()
 
 
 @dataclass(frozen=True)
@@ -151,7 +162,7 @@ class Certified(Canonical):
 
 @dataclass(frozen=True)
 class CertifiedNotice(Canonical):
-    """Some of a member's instructions have ended, in these ways. Proven and final."""
+    """This has become of some of a member's instructions or obligations. Proven and final."""
 
     notice: Notice
     path: Path
@@ -234,7 +245,7 @@ class CertifiedBlock:
 
     @cached_property
     def notices(self) -> tuple[Notice, ...]:
-        """The instructions that ended in it."""
+        """The instructions that ended in it, and the obligations that changed."""
         return tuple(decode(Notice, notice) for notice in self.notice_bytes)
 
     @cached_property
@@ -265,8 +276,11 @@ class CertifiedBlock:
             # A transaction has an outcome, and may also have created or swept something.
             return max(len(result.outcomes), len(result.created) + len(result.swept))
 
+        def items(notice: Notice) -> int:
+            return len(notice.endings) + len(notice.events)
+
         results = _skim(source, EnvelopeResult, MAX_RESULT_BYTES, numbers, MAX_TRANSACTIONS)
-        notices = _skim(source, Notice, MAX_PART_BYTES, lambda it: len(it.endings), MAX_ENDINGS)
+        notices = _skim(source, Notice, MAX_PART_BYTES, items, MAX_NOTICE_ITEMS)
         envelopes = tuple(read_part(source, bytes) for _ in range(source.count(len(results))))
         proof = read_within(source, CheckpointProof, MAX_PART_BYTES)
         return CertifiedBlock(results, notices, envelopes, proof)

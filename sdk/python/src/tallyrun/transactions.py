@@ -2,18 +2,21 @@
 
 import enum
 import re
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
-from ._codec import U8, U16, U32, U64, encode
+from ._codec import I128, U8, U16, U32, U64, Bytes32, Sized, encode
 from ._hashing import digest
 from .errors import MalformedError
+from .obligations import Obligation
 from .parties import Decision, MandateLimits, ProvenKey
 from .reconfiguration import Credentials
 
 CASH = 0
-"""The id of the asset that trades are paid in."""
+"""The id of the asset that trades are paid in, unless they name a currency."""
+MAX_LEGS = 1_000
 
 _TRADE_ID = re.compile("[ -~]{1,52}")
+_DATED_ID = re.compile(".*@[0-9]{13}")
 
 
 @dataclass(frozen=True)
@@ -88,6 +91,122 @@ class Instruction:
     @property
     def cancellation(self) -> Cancellation:
         return Cancellation(self.member, self.counterparty, self.trade)
+
+    def dated(
+        self,
+        settle_at: int,
+        *,
+        currency: int = CASH,
+        net: bool = False,
+        whole: bool = False,
+        revision: int = 0,
+    ) -> "DatedInstruction":
+        """The same side of a trade that settles later. ``Dated`` explains the terms."""
+        currency = currency if self.cash else self.asset
+        return DatedInstruction(self, Dated(settle_at, currency, net, whole, revision))
+
+
+@dataclass(frozen=True)
+class Dated:
+    """The terms that only a dated instruction has."""
+
+    settle_at: U64
+    """The block time from which the trade is due, in milliseconds since 1970."""
+    currency: U64
+    """What the cash is paid in. Without cash, it is the instruction's own asset."""
+    net: bool
+    """Whether the trade is added to the net of its two accounts."""
+    whole: bool
+    """Whether it refuses to settle in parts. A net never does."""
+    revision: U8
+    """A higher one replaces the member's pending side of the same trade."""
+
+
+@dataclass(frozen=True)
+class DatedInstruction(Sized):
+    """The second side is ``matched``, and moves nothing: the trade is an ``Obligation`` then."""
+
+    instruction: Instruction
+    """It has no hold, and its trade id has a date. Its asset may be cash."""
+    dated: Dated
+
+    @property
+    def id(self) -> bytes:
+        return digest("dated-instruction", encode(self.instruction) + encode(self.dated))
+
+
+@dataclass(frozen=True)
+class Book(Sized):
+    """Adds a trade to a net: on ``settle_at``, ``from_`` is to deliver and ``to`` is to pay."""
+
+    from_: U64
+    to: U64
+    asset: U64
+    quantity: U64
+    currency: U64
+    cash: U64
+    settle_at: U64
+
+    @property
+    def net(self) -> bytes:
+        """The id of the obligation that it adds to."""
+        accounts = (self.from_, self.to)
+        return Obligation.id_of_net(accounts, self.asset, self.currency, self.settle_at)
+
+
+@dataclass(frozen=True)
+class Leg:
+    obligation: Bytes32
+    part: U64 = 0
+    """So much of its quantity, or of its cash if it has none. 0 is all that remains."""
+
+
+@dataclass(frozen=True)
+class Settle(Sized):
+    """Due obligations that settle together, judged by their sum alone."""
+
+    legs: tuple[Leg, ...]
+
+
+@dataclass(frozen=True)
+class Unmarked:
+    """Takes the member's mark back."""
+
+
+@dataclass(frozen=True)
+class Waived:
+    """Only if exactly these amounts remain, with the signs that the ``Obligation`` has."""
+
+    quantity: I128
+    cash: I128
+    last: bool = False
+    """Only if the other side has a mark already, so that this is sure to end the obligation."""
+
+
+@dataclass(frozen=True)
+class Stopped:
+    """A waiver after which nothing settles, and nothing is added."""
+
+
+@dataclass(frozen=True)
+class Waive(Sized):
+    """Sets the mark of the member's side of an obligation."""
+
+    member: U64
+    obligation: Bytes32
+    mark: Unmarked | Waived | Stopped
+
+
+@dataclass(frozen=True)
+class Appoint(Sized):
+    """What a mandated venue may do about the member's obligations. It ends with the mandate."""
+
+    member: U64
+    venue: U64
+    books: bool = False
+    settles: bool = False
+    currency: U64 = CASH
+    """Under a mandate with a daily limit the venue books only against this."""
 
 
 @dataclass(frozen=True)
@@ -212,18 +331,35 @@ Transaction = (
     | SetRecoveryKey
     | ReplaceCredentials
     | DeclareProtocol
+    | Book
+    | Settle
+    | Waive
+    | Appoint
+    | DatedInstruction
 )
 
 
 def check(transaction: Transaction) -> None:
     """Refuses what makes no sense in any state of the ledger."""
     match transaction:
-        case Transfer(from_, to) | Trade(from_, to) | Sweep(from_, to) if from_ == to:
+        case Transfer(from_, to) | Trade(from_, to) | Sweep(from_, to) | Book(from_, to) if (
+            from_ == to
+        ):
             raise MalformedError("`from_` and `to` must differ")
         case Transfer(quantity=0) | Issue(quantity=0) | Redeem(quantity=0):
             raise MalformedError("an amount must not be zero")
         case Trade(quantity=0) | Trade(cash=0) | Instruction(quantity=0):
             raise MalformedError("an amount must not be zero")
+        case Book(quantity=0) | Book(cash=0):
+            raise MalformedError("an amount must not be zero")
+        case Book(asset=asset, currency=currency) if asset == currency:
+            raise MalformedError("the currency must differ from the asset")
+        case Settle(legs) if (
+            not 1 <= len({leg.obligation for leg in legs}) == len(legs) <= MAX_LEGS
+        ):
+            raise MalformedError(f"a settlement needs 1 to {MAX_LEGS} distinct obligations")
+        case DatedInstruction(instruction, dated):
+            _check_dated(instruction, dated)
         case Trade(asset=asset) | Instruction(asset=asset) if asset == CASH:
             raise MalformedError("cash cannot be the security in a trade")
         case Instruction(member=member, counterparty=other) if member == other:
@@ -234,3 +370,16 @@ def check(transaction: Transaction) -> None:
             raise MalformedError("an asset may have at most 18 decimals")
         case CreateAsset(symbol=symbol) if not re.fullmatch(r"[A-Z0-9.-]{1,12}", symbol):
             raise MalformedError("a symbol is 1 to 12 capitals, digits, dots or dashes")
+
+
+def _check_dated(instruction: Instruction, dated: Dated) -> None:
+    # Here any asset will do.
+    check(replace(instruction, asset=CASH + 1))
+    if (instruction.cash == 0) != (dated.currency == instruction.asset):
+        raise MalformedError("the currency is the asset if, and only if, there is no cash")
+    if instruction.hold:
+        raise MalformedError("a dated instruction cannot have a hold")
+    if not _DATED_ID.fullmatch(instruction.trade):
+        raise MalformedError("a dated instruction needs a trade id that ends in `@` and 13 digits")
+    if dated.net and dated.whole:
+        raise MalformedError("a trade that is netted cannot refuse to settle in parts")

@@ -1,4 +1,4 @@
-//! The `mixed` workload: every kind of transaction, linked or not, among few accounts.
+//! The `mixed` workload: every kind of transaction of protocol 1, linked or not, among few accounts.
 
 use std::sync::LazyLock;
 
@@ -39,6 +39,8 @@ impl Workload {
     fn mixed_transaction(&mut self, member: PartyId) -> Transaction {
         if self.rng.random_ratio(1, self.upkeep_every) {
             self.upkeep(member)
+        } else if self.kind.has_obligations() && self.rng.random() {
+            self.clearing_transaction(member)
         } else if self.rng.random_ratio(1, 3) {
             self.mixed_instruction(member)
         } else {
@@ -95,7 +97,7 @@ impl Workload {
     }
 
     /// From just past to a few dozen blocks ahead, and often the very time of a block.
-    fn mixed_time(&mut self) -> Timestamp {
+    pub(super) fn mixed_time(&mut self) -> Timestamp {
         let ahead = self.rng.random_range(0..1 << 6) >> self.rng.random_range(0..5);
         Timestamp((self.time.0 + 100 * ahead).saturating_sub(100))
     }
@@ -108,7 +110,7 @@ impl Workload {
     }
 
     /// One of the first few accounts, or of the first few to be opened, which may not exist yet.
-    fn mixed_account(&mut self, member: PartyId) -> AccountId {
+    pub(super) fn mixed_account(&mut self, member: PartyId) -> AccountId {
         match self.rng.random_range(0..20) {
             0 => AccountId(self.accounts + self.rng.random_range(0..40)),
             1..6 => self.account_of(member, MARKET_ACCOUNT),
@@ -116,7 +118,7 @@ impl Workload {
         }
     }
 
-    fn mixed_asset(&mut self) -> AssetId {
+    pub(super) fn mixed_asset(&mut self) -> AssetId {
         AssetId(match self.rng.random_range(0..20) {
             0 => self.rng.random_range(999..1_004),
             1..6 => self.rng.random_range(1..200),

@@ -122,12 +122,15 @@ impl Forger {
             (0, Some(earlier)) if earlier.notice != forged.notice => *forged = earlier,
             (1, _) => drop(page.remove(0)),
             (2, _) => page.clear(),
-            (3, _) => drop(forged.notice.endings.pop()),
+            (3, _) => drop((forged.notice.endings.pop(), forged.notice.events.pop())),
             (choice, _) => {
                 for ending in &mut forged.notice.endings {
                     let is_settled = matches!(ending.end, End::Settled { .. });
                     let settled = End::Settled { index: 0, other_account: AccountId(0) };
                     ending.end = if is_settled { End::Expired } else { settled };
+                }
+                for event in &mut forged.notice.events {
+                    event.index = Some(event.index.map_or(0, |index| index + 1));
                 }
                 if let Some(root) = forged.path.root(forged.notice.leaf()).filter(|_| choice != 4) {
                     self.certify(&mut forged.proof, |it| it.results_root = root);

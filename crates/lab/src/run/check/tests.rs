@@ -324,8 +324,12 @@ fn matched_history(second: Outcome, ends: [Option<InstructionEnd>; 2], held: u64
     for (instruction, end) in [sale, purchase].into_iter().zip(ends) {
         let endings =
             end.map(|end| vec![Ending { instruction, reference: Default::default(), end }]);
-        let notice =
-            endings.map(|endings| Notice { member: instruction.member, number: 0, endings });
+        let notice = endings.map(|endings| Notice {
+            member: instruction.member,
+            number: 0,
+            endings,
+            events: Vec::new(),
+        });
         history.next_notices.extend(notice);
     }
     history.commit(seal(purchase), second);

@@ -89,7 +89,7 @@ impl<'a> Page<'a> {
                 partial.results.envelopes.push(result);
             }
             (Part::Notice(notice), Some(partial)) => {
-                let endings = notice.endings.len().max(1) as u64;
+                let endings = notice.items().max(1) as u64;
                 partial.endings_left =
                     partial.endings_left.checked_sub(endings).ok_or(Falsehood::Results)?;
                 partial.results.notices.push(notice);
@@ -145,7 +145,7 @@ impl<'a> Page<'a> {
             batches: vec![Vec::new(); block.cut.len()],
             results: BlockResults::default(),
             result_bytes_left: work,
-            endings_left: CertifiedBlock::max_endings(work),
+            endings_left: CertifiedBlock::max_notice_items(work),
             bytes: 0,
             heading,
         })

@@ -14,6 +14,9 @@ pub(super) struct Dice {
     pub keys: Vec<PublicKey>,
     /// Instructions that were sent lately, whatever became of them.
     pub sent: Vec<Instruction>,
+    pub dated: Vec<DatedInstruction>,
+    /// The share of transactions that concern obligations, if any do.
+    pub clearing: Option<f64>,
     pub upkeep: f64,
     /// The time of the block that is being drawn.
     pub now: u64,
@@ -21,7 +24,7 @@ pub(super) struct Dice {
 
 impl Dice {
     /// Now and then it is just beyond what exists, or far beyond.
-    fn id(&mut self, count: usize) -> u64 {
+    pub(super) fn id(&mut self, count: usize) -> u64 {
         match self.rng.random_range(0..60) {
             0 | 1 => count as u64,
             2 => *[u64::MAX, u32::MAX.into(), 1 << 31, 1 << 32].choose(&mut self.rng).unwrap(),
@@ -29,7 +32,7 @@ impl Dice {
         }
     }
 
-    fn amount(&mut self) -> u64 {
+    pub(super) fn amount(&mut self) -> u64 {
         match self.rng.random_range(0..40) {
             0 => u64::MAX - self.rng.random_range(0..200),
             1 => 1 << 63,
@@ -38,7 +41,7 @@ impl Dice {
         }
     }
 
-    fn party(&mut self, model: &Rulebook, role: Role) -> PartyId {
+    pub(super) fn party(&mut self, model: &Rulebook, role: Role) -> PartyId {
         let parties = (0..).zip(model.parties());
         let fitting =
             Vec::from_iter(parties.filter(|(_, party)| party.role == role).map(|(id, _)| id));
@@ -50,7 +53,7 @@ impl Dice {
         })
     }
 
-    fn account_of(&mut self, model: &Rulebook, member: PartyId) -> AccountId {
+    pub(super) fn account_of(&mut self, model: &Rulebook, member: PartyId) -> AccountId {
         let is_own = |&id: &u64| model.member(AccountId(id)) == Ok(member);
         let own = Vec::from_iter((0..model.accounts()).filter(is_own));
         let any = self.id(model.accounts() as usize);
@@ -279,7 +282,13 @@ impl Dice {
             let mut work = 0;
             while entries.is_empty() || work < 150_000 && self.rng.random_bool(0.85) {
                 let is_upkeep = self.rng.random_bool(self.upkeep);
-                let transaction = if is_upkeep { self.upkeep(model) } else { self.payment(model) };
+                let transaction = if is_upkeep {
+                    self.upkeep(model)
+                } else if self.clearing.is_some_and(|share| self.rng.random_bool(share)) {
+                    self.of_clearing(model)
+                } else {
+                    self.payment(model)
+                };
                 if transaction.check().is_ok() {
                     work += transaction.work(128);
                     entries.push(Entry {

@@ -117,7 +117,7 @@ fn result(first_index: u32) -> EnvelopeResult {
 }
 
 fn notice(number: u64) -> Notice {
-    Notice { member: PartyId(0), number, endings: Vec::new() }
+    Notice { member: PartyId(0), number, endings: Vec::new(), events: Vec::new() }
 }
 
 fn sign(committee: &Committee, statement: Statement) -> Aggregate {

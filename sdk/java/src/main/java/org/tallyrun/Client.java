@@ -121,6 +121,19 @@ public final class Client implements AutoCloseable {
     return ask("ending", within, Ending::read, "instruction", instruction);
   }
 
+  /** The same for a dated instruction. */
+  public CompletableFuture<Event.InstructionEnded> ending(
+      Transaction.InstructDated instruction, Duration within) {
+    return ask("dated_end", within, event(Event.InstructionEnded.class), "instruction", instruction);
+  }
+
+  /** Waits for the member's proof that the obligation has settled in full, or ended otherwise. */
+  public CompletableFuture<Event.ObligationChanged> ending(
+      ObligationId obligation, PartyId member, Duration within) {
+    var read = event(Event.ObligationChanged.class);
+    return ask("obligation_end", within, read, "obligation", obligation, "member", member);
+  }
+
   /**
    * All assets by their symbols, also those that were created after the genesis. The list is
    * verified, and is as fresh as an account.
@@ -131,16 +144,37 @@ public final class Client implements AutoCloseable {
 
   /** The member's own pending instructions. This is one validator's word, and is not verified. */
   public CompletableFuture<Listed<PendingInstruction>> pendingOf(PartyId member) {
-    return ask("instructions", timeout, Client::pending, "member", member, "whose", "own");
+    return pending("instructions", member, "own", PendingInstruction[].class);
   }
 
   /** The pending instructions of others that wait for this member. They are not verified either. */
   public CompletableFuture<Listed<PendingInstruction>> pendingFor(PartyId member) {
-    return ask("instructions", timeout, Client::pending, "member", member, "whose", "others");
+    return pending("instructions", member, "others", PendingInstruction[].class);
+  }
+
+  /** As {@link #pendingOf}, which leaves out the dated ones. */
+  public CompletableFuture<Listed<PendingSide>> sidesOf(PartyId member) {
+    return pending("pending_sides", member, "own", PendingSide[].class);
+  }
+
+  /** As {@link #pendingFor}, which leaves out the dated ones. */
+  public CompletableFuture<Listed<PendingSide>> sidesFor(PartyId member) {
+    return pending("pending_sides", member, "others", PendingSide[].class);
   }
 
   /**
-   * Follows the endings of all of a member's instructions.
+   * Up to 1,000 of the member's obligations that have not ended, on one validator's word.
+   *
+   * @param after null, or the place of the last one on the page before
+   */
+  public CompletableFuture<Listed<ListedObligation>> obligations(
+      PartyId member, ListedObligation.Place after) {
+    var read = listed(ListedObligation[].class);
+    return ask("obligations", timeout, read, "member", member, "after", after);
+  }
+
+  /**
+   * Follows all of a member's endings and events.
    *
    * @param from 0, or one more than the {@link Notice#number} that was last dealt with
    */
@@ -219,9 +253,17 @@ public final class Client implements AutoCloseable {
     return Json.readVariant(json, Verdict.class).orElseThrow();
   }
 
-  private static Listed<PendingInstruction> pending(JsonNode json) {
-    var items = List.of(Json.read(json.get("list"), PendingInstruction[].class));
-    return new Listed<>(json.get("height").asLong(), items);
+  private <T> CompletableFuture<Listed<T>> pending(
+      String name, PartyId member, String whose, Class<T[]> type) {
+    return ask(name, timeout, listed(type), "member", member, "whose", whose);
+  }
+
+  private static <T> Function<JsonNode, Listed<T>> listed(Class<T[]> type) {
+    return it -> new Listed<>(it.get("height").asLong(), List.of(Json.read(it.get("list"), type)));
+  }
+
+  private static <T extends Event> Function<JsonNode, T> event(Class<T> kind) {
+    return json -> kind.cast(Json.read(json, Event.class));
   }
 
   /** A client's settings. None has to be given. */

@@ -55,6 +55,11 @@ public record Instruction(
     return new Transaction.Cancel(member, counterparty, trade);
   }
 
+  /** The same side of a trade that settles later. Without cash, the currency is not used. */
+  public Transaction.InstructDated dated(Dated terms) {
+    return new Transaction.InstructDated(this, cash.equals(Amount.ZERO) ? terms.in(asset) : terms);
+  }
+
   /** Collects an instruction's terms by name. Only {@link #hold} is optional. */
   public static final class Builder {
     private final PartyId member;

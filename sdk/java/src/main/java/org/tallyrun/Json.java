@@ -101,6 +101,8 @@ final class Json {
     scalar(module, PartyId.class, PartyId::toString, PartyId::parse);
     scalar(module, Amount.class, Amount::toString, Amount::parse);
     scalar(module, EnvelopeId.class, EnvelopeId::hex, EnvelopeId::new);
+    scalar(module, ObligationId.class, ObligationId::hex, ObligationId::new);
+    scalar(module, BigInteger.class, BigInteger::toString, BigInteger::new);
     scalar(module, PublicKey.class, PublicKey::hex, PublicKey::new);
     scalar(module, Instant.class, Json::writeTime, Json::readTime);
     return module;

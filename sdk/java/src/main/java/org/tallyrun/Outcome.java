@@ -60,10 +60,30 @@ public enum Outcome {
   /** The date in the trade's id has passed, and no side is pending. It may have settled before. */
   SENT_TOO_LATE,
   /** The date in the trade's id, or if it has none the validity, is more than 31 days ahead. */
-  TOO_FAR_AHEAD;
+  TOO_FAR_AHEAD,
+  /** The trade is part of an obligation now. Nothing has moved yet. */
+  MATCHED,
+  /** The counterparty's pending instruction names another currency. */
+  MISMATCH_CURRENCY,
+  /** The counterparty's pending instruction has another date, or differs on netting. */
+  MISMATCH_DATE,
+  /** The net's date has come, so nothing more can be booked into it. */
+  NET_CLOSED,
+  /** There is no such obligation, or it has ended. */
+  UNKNOWN_OBLIGATION,
+  NOT_DUE,
+  /** The obligation does not allow that part, or other amounts remain than a waiver names. */
+  BAD_PART,
+  /** An earlier transaction of the same block has changed the obligation. */
+  OBLIGATION_TAKEN,
+  ALREADY_MARKED,
+  /** The venue has no mandate of the member's. */
+  NO_MANDATE,
+  /** A waiver was to be the last, but the other side has no mark. */
+  NOT_MARKED;
 
   /** A transaction that failed has changed nothing. */
   public boolean isFailure() {
-    return this != SETTLED && this != PENDING;
+    return this != SETTLED && this != PENDING && this != MATCHED;
   }
 }

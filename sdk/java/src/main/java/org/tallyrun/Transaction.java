@@ -3,6 +3,8 @@ package org.tallyrun;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Instant;
+import java.util.List;
 
 /**
  * What a party can ask of the ledger. {@code docs/ledger.md} has the rules, and who must sign each.
@@ -26,6 +28,11 @@ public sealed interface Transaction
         Transaction.RevokeMandate,
         Transaction.RotateKey,
         Transaction.SetRecoveryKey,
+        Transaction.InstructDated,
+        Transaction.Book,
+        Transaction.Settle,
+        Transaction.Waive,
+        Transaction.Appoint,
         Transaction.Other {
 
   /** An entry of this transaction with the sender's reference, of up to 35 characters. */
@@ -79,6 +86,46 @@ public sealed interface Transaction
 
   /** Names the key, proven for {@link KeyUse.Recovery}, that can replace the party's. */
   record SetRecoveryKey(PartyId party, ProvenKey key) implements Transaction {}
+
+  /**
+   * One member's side of a trade that settles later. Make one with {@link Instruction#dated}. The
+   * match moves nothing: the trade is an {@link Obligation} then.
+   *
+   * @param instruction has no hold, and a date in its trade id. Its asset may be cash.
+   */
+  record InstructDated(Instruction instruction, Dated dated) implements Transaction {}
+
+  /** Adds a trade to a net: at {@code settleAt}, {@code from} is to deliver, and the other to pay. */
+  record Book(
+      AccountId from,
+      AccountId to,
+      AssetId asset,
+      Amount quantity,
+      AssetId currency,
+      Amount cash,
+      Instant settleAt)
+      implements Transaction {}
+
+  /** Up to 1,000 due obligations that settle together, judged by their sum alone. */
+  record Settle(List<Leg> legs) implements Transaction {
+    /**
+     * One obligation of the set.
+     *
+     * @param part so much of its quantity, or of its cash if it has none. Zero is all that remains.
+     */
+    public record Leg(ObligationId obligation, Amount part) {}
+  }
+
+  /** Sets the mark of the member's side of an obligation. */
+  record Waive(PartyId member, ObligationId obligation, NewMark mark) implements Transaction {}
+
+  /**
+   * What a mandated venue may do about the member's obligations. It ends with the mandate.
+   *
+   * @param currency under a mandate with a daily limit the venue books only against this
+   */
+  record Appoint(PartyId member, PartyId venue, boolean books, boolean settles, AssetId currency)
+      implements Transaction {}
 
   /**
    * A transaction of the governors or of a validator, for which there is no class.

@@ -14,6 +14,7 @@ import static org.tallyrun.Fixtures.payment;
 import static org.tallyrun.Fixtures.send;
 
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -96,6 +97,53 @@ class ClientTest {
       assertInstanceOf(OutOfMemoryError.class, failure.getCause());
       assertEquals(1, heights.next(PATIENCE));
     }
+  }
+
+  @Test
+  void aDatedTradeThatTheSellerCannotCoverSettlesInPartAndTheRestIsWaived() throws Exception {
+    PartyId seller = new PartyId(61);
+    PartyId buyer = new PartyId(62);
+    Instant tomorrow = Instant.now().plus(Duration.ofDays(1));
+    String trade = "T@" + tomorrow.toEpochMilli();
+    var selling = Instruction.deliver(seller, new AccountId(161)).trade(buyer, trade);
+    var buying = Instruction.receive(buyer, new AccountId(162)).trade(seller, trade);
+    for (var side : List.of(selling, buying)) {
+      side.security(new AssetId(162), Amount.of(1500)).cash(Amount.of(3000)).validUntil(tomorrow);
+    }
+    var sale = selling.build().dated(Dated.on(Instant.now()));
+    var sides =
+        List.of(sale.withReference("OURS"), buying.build().dated(sale.dated()).withReference(""));
+    var match = send(client, sides, key(61), key(62));
+    assertEquals(List.of(Outcome.PENDING, Outcome.MATCHED), match.outcomes());
+    Event.InstructionEnded matched = client.ending(sale, PATIENCE).join();
+    assertEquals(sale, matched.instruction());
+    assertEquals(List.of(), client.sidesOf(seller).join());
+    try (var blocks = client.blocks(match.height())) {
+      assertTrue(blocks.next(PATIENCE).events().contains(matched));
+    }
+
+    List<Event.Posting> moved = List.of();
+    try (var notices = client.notices(seller, 0)) {
+      while (moved.isEmpty()) {
+        if (notices.next(PATIENCE).events().get(0) instanceof Event.ObligationChanged changed) {
+          moved = changed.postings();
+        }
+      }
+    }
+    assertEquals("[-1000, 2000]", moved.stream().map(Event.Posting::amount).toList().toString());
+    ListedObligation listed = client.obligations(seller, null).join().get(0);
+    assertEquals(List.of(), client.obligations(seller, listed.place()).join());
+    Obligation rest = listed.obligation();
+    var mark = new NewMark.Waived(rest.quantity(), rest.cash(), false);
+    var waivers =
+        List.of(
+            new Transaction.Waive(seller, rest.id(), mark).withReference(""),
+            new Transaction.Waive(buyer, rest.id(), new NewMark.Stopped()).withReference(""));
+    send(client, waivers, key(61), key(62));
+    var end = client.ending(matched.obligation(), seller, PATIENCE).join();
+    assertEquals(Event.Change.WAIVED, end.change());
+    assertEquals(BigInteger.valueOf(500), end.obligation().quantity());
+    assertEquals("OURS", end.reference());
   }
 
   @Test

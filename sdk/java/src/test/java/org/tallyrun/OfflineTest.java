@@ -61,7 +61,8 @@ class OfflineTest {
   @Test
   void everyKindOfTransactionInTheVectorsIsReadAndWrittenBackUnchanged() {
     Set<Class<?>> kinds = new HashSet<>();
-    for (JsonNode vector : vectors.get("envelopes")) {
+    var all = vectors.withArrayProperty("envelopes").add(vectors.at("/clearing/envelope"));
+    for (JsonNode vector : all) {
       Envelope envelope = Envelope.parse(HexFormat.of().parseHex(vector.get("bytes").asText()));
       Envelope again = client.sign(envelope.entries(), key(0)).join();
       assertEquals(entriesAsRustSeesThem(envelope), entriesAsRustSeesThem(again));

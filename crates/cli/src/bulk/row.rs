@@ -1,0 +1,261 @@
+//! What one row of a bulk file means.
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, de::IgnoredAny};
+use tallyrun_protocol::{
+    AccountId, AssetId, Booking, Cancellation, Dated, Digest, Instruction, NewMark, Reference,
+    SettlementSet, Side, TradeId, Transaction, Waiver,
+};
+
+use super::doubts::Amounts;
+use crate::{
+    assets::{self, Assets, Unit},
+    clearing::nonzero_part,
+    dates::SettlementDate,
+    instructions,
+    parties::Party,
+};
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Row {
+    kind: Kind,
+    from: Option<AccountId>,
+    to: Option<AccountId>,
+    asset: Option<String>,
+    quantity: Option<String>,
+    cash: Option<String>,
+    member: Option<Party>,
+    account: Option<AccountId>,
+    counterparty: Option<Party>,
+    trade: Option<TradeId>,
+    valid_until: Option<String>,
+    pub hold: Option<bool>,
+    settle_on: Option<SettlementDate>,
+    currency: Option<String>,
+    net: Option<bool>,
+    whole: Option<bool>,
+    revision: Option<u8>,
+    /// One id, or for a set several with spaces between them.
+    obligation: Option<String>,
+    mark: Option<RowMark>,
+    pub reference: Option<Reference>,
+    pub to_reference: Option<Reference>,
+    pub linked: Option<bool>,
+    /// Lets a trace serve as a bulk file. A trace has no symbols: its assets are ids.
+    at_us: Option<IgnoredAny>,
+}
+
+#[derive(Clone, Copy, PartialEq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Kind {
+    Transfer,
+    Trade,
+    Sweep,
+    Deliver,
+    Receive,
+    Cancel,
+    Book,
+    Settle,
+    Waive,
+}
+
+#[derive(Clone, Copy, PartialEq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum RowMark {
+    Waived,
+    Last,
+    Stopped,
+    None,
+}
+
+fn given<T>(value: Option<T>, column: &str) -> Result<T> {
+    value.with_context(|| format!("this kind of row needs `{column}`"))
+}
+
+impl Row {
+    /// A column that the kind does not use must be empty, lest its author believe that it counts.
+    pub(super) fn transaction(&mut self, assets: &Assets) -> Result<Transaction> {
+        let transaction = match self.kind {
+            Kind::Transfer | Kind::Trade | Kind::Sweep | Kind::Book => self.payment(assets)?,
+            Kind::Deliver | Kind::Receive => {
+                let instruction = self.instruction(assets)?;
+                match self.dated(assets)? {
+                    Some(dated) => Transaction::InstructDated(instruction.dated(dated).into()),
+                    None => Transaction::Instruct(instruction.into()),
+                }
+            }
+            Kind::Cancel => Transaction::Cancel(self.trade_and_members(assets)?.into()),
+            Kind::Settle => Transaction::Settle(self.set(assets)?),
+            Kind::Waive => Transaction::Waive(self.waiver(assets)?.into()),
+        };
+        // A cancellation is of the whole instruction, whatever its terms, and so is a stop.
+        let is_bare = self.kind == Kind::Cancel
+            || matches!(self.mark, Some(RowMark::Stopped | RowMark::None));
+        let has_currency = matches!(
+            transaction,
+            Transaction::InstructDated(_) | Transaction::Book(_) | Transaction::Waive(_)
+        );
+        let unused = [
+            ("from", self.from.is_some()),
+            ("to", self.to.is_some()),
+            ("member", self.member.is_some()),
+            ("account", self.account.is_some()),
+            ("counterparty", self.counterparty.is_some()),
+            ("trade", self.trade.is_some()),
+            ("valid_until", self.valid_until.is_some()),
+            ("hold", self.hold == Some(true)),
+            ("settle_on", self.settle_on.is_some()),
+            ("net", self.net == Some(true)),
+            ("whole", self.whole == Some(true)),
+            ("revision", self.revision.is_some()),
+            ("obligation", self.obligation.is_some()),
+            ("mark", self.kind != Kind::Waive && self.mark.is_some()),
+            ("asset", is_bare && self.asset.is_some()),
+            ("quantity", is_bare && self.quantity.is_some()),
+            ("cash", (is_bare || self.kind == Kind::Settle) && self.cash.is_some()),
+            ("currency", (is_bare || !has_currency) && self.currency.is_some()),
+        ];
+        for (column, is_given) in unused {
+            ensure!(!is_given, "this kind of row has no `{column}`");
+        }
+        transaction.check()?;
+        Ok(transaction)
+    }
+
+    fn payment(&mut self, assets: &Assets) -> Result<Transaction> {
+        let (from, to) = (given(self.from.take(), "from")?, given(self.to.take(), "to")?);
+        let (asset, quantity, cash) = self.amounts(assets)?;
+        Ok(match self.kind {
+            Kind::Trade => {
+                ensure!(
+                    cash > 0,
+                    "cash: a trade needs an amount above zero; give it, or for a delivery free of \
+                     payment the kind `transfer`"
+                );
+                Transaction::Trade { from, to, asset, quantity, cash }
+            }
+            Kind::Book => {
+                let settle_at = given(self.settle_on.take(), "settle_on")?.block_time(assets);
+                let currency = self.cash_unit(assets)?.asset;
+                Transaction::Book(
+                    Booking { from, to, asset, quantity, currency, cash, settle_at }.into(),
+                )
+            }
+            Kind::Transfer => {
+                ensure!(cash == 0, "a transfer has no cash leg; its amount is the quantity");
+                Transaction::Transfer { from, to, asset, quantity }
+            }
+            _ => {
+                ensure!((quantity, cash) == (0, 0), "a sweep moves everything, so give no amount");
+                Transaction::Sweep { from, to, asset }
+            }
+        })
+    }
+
+    fn instruction(&mut self, assets: &Assets) -> Result<Instruction> {
+        let Cancellation { member, counterparty, trade } = self.trade_and_members(assets)?;
+        let (asset, quantity, cash) = self.amounts(assets)?;
+        Ok(Instruction {
+            member,
+            side: if self.kind == Kind::Deliver { Side::Deliver } else { Side::Receive },
+            account: given(self.account.take(), "account")?,
+            counterparty,
+            asset,
+            quantity,
+            cash,
+            trade,
+            valid_until: instructions::time(&given(self.valid_until.take(), "valid_until")?)?,
+            hold: self.hold.take().unwrap_or(false),
+        })
+    }
+
+    fn dated(&mut self, assets: &Assets) -> Result<Option<Dated>> {
+        let (net, whole) = (self.net.take().unwrap_or(false), self.whole.take().unwrap_or(false));
+        let revision = self.revision.take().unwrap_or(0);
+        let Some(date) = self.settle_on.take() else {
+            ensure!(
+                self.currency.is_none() && !net && !whole && revision == 0,
+                "an instruction with `currency`, `net`, `whole` or `revision` needs `settle_on`"
+            );
+            return Ok(None);
+        };
+        let (settle_at, currency) = (date.block_time(assets), self.cash_unit(assets)?.asset);
+        Ok(Some(Dated { settle_at, currency, net, whole, revision }))
+    }
+
+    fn obligations(&mut self) -> Result<Vec<Digest>> {
+        let id = |text: &str| {
+            text.parse().ok().with_context(|| format!("obligation: `{text}` is not an id"))
+        };
+        given(self.obligation.take(), "obligation")?.split_whitespace().map(id).collect()
+    }
+
+    fn set(&mut self, assets: &Assets) -> Result<SettlementSet> {
+        let mut set = SettlementSet::all_of(self.obligations()?);
+        if self.asset.is_some() || self.quantity.is_some() {
+            ensure!(set.legs.len() == 1, "a row with a part has one obligation");
+            let part = self.unit(assets)?.value(given(self.quantity.as_ref(), "quantity")?);
+            set.legs[0].part = part.and_then(nonzero_part).context("quantity")?;
+        }
+        Ok(set)
+    }
+
+    fn waiver(&mut self, assets: &Assets) -> Result<Waiver> {
+        let member = assets.party(given(self.member.take(), "member")?)?;
+        let [obligation] =
+            self.obligations()?.try_into().ok().context("a waiver has one obligation")?;
+        let signed = |unit: Unit, text: Option<&String>, column: &'static str| -> Result<i128> {
+            let text = given(text, column)?;
+            let (sign, digits) = text.strip_prefix('-').map_or((1, &**text), |digits| (-1, digits));
+            Ok(sign * i128::from(unit.value(digits).context(column)?))
+        };
+        let mark = match self.mark.unwrap_or(RowMark::Waived) {
+            RowMark::None => NewMark::None,
+            RowMark::Stopped => NewMark::Stopped,
+            mark @ (RowMark::Waived | RowMark::Last) => NewMark::Waived {
+                quantity: signed(self.unit(assets)?, self.quantity.as_ref(), "quantity")?,
+                cash: signed(self.cash_unit(assets)?, self.cash.as_ref(), "cash")?,
+                last: mark == RowMark::Last,
+            },
+        };
+        Ok(Waiver { member, obligation, mark })
+    }
+
+    fn trade_and_members(&mut self, assets: &Assets) -> Result<Cancellation> {
+        Ok(Cancellation {
+            member: assets.party(given(self.member.take(), "member")?)?,
+            counterparty: assets.party(given(self.counterparty.take(), "counterparty")?)?,
+            trade: given(self.trade.take(), "trade")?,
+        })
+    }
+
+    fn unit(&self, assets: &Assets) -> Result<Unit> {
+        let prefix = if self.at_us.is_some() { "id:" } else { "" };
+        assets.unit(&format!("{prefix}{}", given(self.asset.as_ref(), "asset")?))
+    }
+
+    fn cash_unit(&self, assets: &Assets) -> Result<Unit> {
+        assets.currency_for(self.unit(assets)?, self.currency.as_deref())
+    }
+
+    /// Without the sign that a waiver's may have.
+    pub(super) fn written_amounts(&self, assets: &Assets) -> Result<Amounts<'_>> {
+        if self.asset.is_none() {
+            return Ok(Amounts::default());
+        }
+        let (unit, cash_unit) = (self.unit(assets)?, self.cash_unit(assets)?);
+        Ok(Amounts {
+            quantity: self.quantity.as_deref().map(|text| (text.trim_start_matches('-'), unit)),
+            cash: self.cash.as_deref().map(|text| (text.trim_start_matches('-'), cash_unit)),
+        })
+    }
+
+    fn amounts(&self, assets: &Assets) -> Result<(AssetId, u64, u64)> {
+        let unit = self.unit(assets)?;
+        let quantity = unit.value(self.quantity.as_deref().unwrap_or("0")).context("quantity")?;
+        let cash = self.cash.as_deref().filter(|text| !assets::is_free(text));
+        let cash = self.cash_unit(assets)?.value(cash.unwrap_or("0")).context("cash")?;
+        Ok((unit.asset, quantity, cash))
+    }
+}

@@ -1,0 +1,186 @@
+//! `tallyrun obligations`: what is owed, why it has not settled, and what it takes to fund it.
+
+mod funding;
+mod reasons;
+
+use std::collections::{BTreeSet, HashMap};
+
+use anyhow::{Context, Result};
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::Serialize;
+use serde_json::json;
+use tallyrun_client::Listed;
+use tallyrun_protocol::{
+    Account, AccountId, Digest, DuePlace, Mark, Obligation,
+    api::{ListedObligation, ObligationFilter, PartyStatus},
+};
+
+use self::reasons::Reason;
+use crate::{
+    assets::Assets,
+    dates::SettlementDate,
+    instructions::show_exact_time,
+    output::{self, Output},
+    parties::Party,
+    session::{Connection, Session},
+};
+
+/// List the obligations that have not ended, as one validator says, with the likely reason for each fail
+#[derive(clap::Args)]
+#[command(after_help = "Example:
+  tallyrun obligations member-1 --due
+  tallyrun obligations member-1 --funding --until 2027-03-01")]
+pub(crate) struct Args {
+    /// The member's name or id [default: all members]
+    member: Option<Party>,
+    /// Only those that have fallen due
+    #[arg(long)]
+    due: bool,
+    /// Only those that have not
+    #[arg(long, conflicts_with = "due")]
+    open: bool,
+    /// How many to list
+    #[arg(long, default_value_t = 100, value_name = "N", conflicts_with = "funding")]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+    limit: u32,
+    /// Go on after this place, which the page before has printed
+    #[arg(long, value_name = "PLACE", conflicts_with = "funding")]
+    after: Option<DuePlace>,
+    /// Sum them by account and asset, and say what each account lacks if all of them settle
+    #[arg(long, requires = "member")]
+    funding: bool,
+    /// Sum those that are due by this date [default: by the end of today, UTC]
+    #[arg(long, value_name = "DATE", requires = "funding")]
+    until: Option<SettlementDate>,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+#[derive(Serialize)]
+struct Line {
+    #[serde(flatten)]
+    listed: ListedObligation,
+    /// Only of one that is due.
+    reasons: Vec<Reason>,
+}
+
+pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
+    let session = args.connection.open()?;
+    let member = Party::id_if_given(args.member, &session).await?;
+    let assets = Assets::current(&session).await;
+    let due = (args.due || args.open).then_some(args.due);
+    let mut filter = ObligationFilter { id: None, member, due, after: args.after };
+    if args.funding {
+        let until = args.until.map(|date| date.block_time(&assets));
+        return funding::show(filter, until, &session, &assets, output).await;
+    }
+    let (mut listed, limit) = (Vec::new(), args.limit as usize);
+    let height = loop {
+        let Listed { height, list } = page(filter, &session).await?;
+        listed.extend(&list);
+        filter.after = list.last().map(|last| last.place);
+        if list.len() < ListedObligation::PAGE || listed.len() > limit {
+            break height;
+        }
+    };
+    let has_more = listed.drain(limit.min(listed.len())..).next().is_some();
+    let next =
+        listed.last().filter(|_| has_more).map(|last: &ListedObligation| last.place.to_string());
+
+    let fails = listed.iter().filter(|listed| listed.obligation.due_since.is_some());
+    let accounts =
+        accounts(fails.flat_map(|fail| fail.obligation.sides()).map(|side| side.account), &session)
+            .await?;
+    let parties =
+        session.client.list::<Vec<PartyStatus>>("/v1/parties", session.timeout).await?.list;
+    let line = |listed: ListedObligation| Line {
+        listed,
+        reasons: reasons::of(&listed.obligation, member, &accounts, &parties),
+    };
+    let lines = Vec::from_iter(listed.into_iter().map(line));
+
+    output::note(format!("at height {height}, as one validator says"));
+    let mut text = format!("obligations: {}", lines.len());
+    text.extend(lines.iter().map(|line| line.text(&assets)));
+    text.extend(next.as_ref().map(|place| format!("\nThere are more: add --after {place}")));
+    output.print(&json!({ "obligations": lines, "next": next }), text);
+    Ok(())
+}
+
+impl Line {
+    fn text(&self, assets: &Assets) -> String {
+        let obligation = &self.listed.obligation;
+        let date = show_exact_time(obligation.settle_at);
+        let reasons =
+            Vec::from_iter(self.reasons.iter().map(|reason| reason.text.as_str())).join(", ");
+        let state = match obligation.due_since {
+            None => format!("to settle at {date}"),
+            Some(_) if reasons.is_empty() => {
+                format!("due at {date}: funded, and waits for a settler")
+            }
+            Some(_) => format!("due at {date}: {reasons}"),
+        };
+        format!(
+            "\n  {}; {}\n    {state}\n    obligation {}",
+            name(obligation),
+            describe(obligation, assets),
+            obligation.id
+        )
+    }
+}
+
+async fn page(
+    filter: ObligationFilter,
+    session: &Session,
+) -> Result<Listed<Vec<ListedObligation>>> {
+    let page = session.client.obligations(filter, session.timeout).await;
+    page.context("cannot list the obligations; see `tallyrun status`")
+}
+
+/// On one validator's word.
+pub(crate) async fn find(id: Digest, session: &Session) -> Result<Obligation> {
+    let mut found =
+        page(ObligationFilter { id: Some(id), ..ObligationFilter::default() }, session).await?.list;
+    Ok(found
+        .pop()
+        .with_context(|| format!("there is no obligation {id}; it may have ended"))?
+        .obligation)
+}
+
+/// These are proven.
+async fn accounts(
+    ids: impl Iterator<Item = AccountId>,
+    session: &Session,
+) -> Result<HashMap<AccountId, Account>> {
+    let reads =
+        stream::iter(BTreeSet::from_iter(ids)).map(|id| session.account(id)).buffer_unordered(64);
+    let reads: Vec<_> = reads.try_collect().await?;
+    Ok(reads.into_iter().filter_map(|read| Some((read.state.id, read.state.account?))).collect())
+}
+
+pub(crate) fn name(obligation: &Obligation) -> String {
+    let members =
+        format!("between members {} and {}", obligation.low.member, obligation.high.member);
+    match (obligation.trade, obligation.trades) {
+        (Some(trade), _) => format!("trade {trade:?} {members}"),
+        (None, 1) => format!("the net of 1 trade {members}"),
+        (None, trades) => format!("the net of {trades} trades {members}"),
+    }
+}
+
+/// Who still owes what.
+pub(crate) fn describe(obligation: &Obligation, assets: &Assets) -> String {
+    let mut debts =
+        Vec::from_iter(obligation.gains(obligation.remaining()).filter(|&(.., gain)| gain < 0));
+    debts.sort_by_key(|&(_, asset, _)| asset != obligation.asset);
+    let mut parts = Vec::from_iter(debts.into_iter().map(|(debtor, asset, gain)| {
+        let creditor = if debtor == obligation.low { obligation.high } else { obligation.low };
+        let amount = assets.show_wide(asset, gain.unsigned_abs());
+        format!("account {} owes {amount} to {}", debtor.account, creditor.account)
+    }));
+    parts.extend(parts.is_empty().then(|| "nothing is owed".into()));
+    parts.extend(obligation.whole.then(|| "not in parts".into()));
+    let marked = obligation.sides().into_iter().filter(|side| side.mark != Mark::None);
+    parts.extend(marked.map(|side| format!("{} by member {}", side.mark, side.member)));
+    parts.join(", ")
+}

@@ -1,0 +1,100 @@
+//! `tallyrun settler`.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::{Result, ensure};
+use serde_json::json;
+use tallyrun_client::{Client, Signer};
+use tallyrun_protocol::{SecretKey, api::ObligationFilter, development};
+use tallyrun_settler::{Event, Round, Settler};
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::{
+    output::{self, Exit, Output},
+    session::Connection,
+    signers::Signers,
+};
+
+/// Settle obligations as they fall due and are funded, in rings and in parts, until Ctrl-C
+///
+/// It acts for the members whose keys it has, and for those that have appointed a venue whose key it has. It
+/// keeps no file, may be killed at any time, and can run beside other settlers.
+#[derive(clap::Args)]
+#[command(after_help = "Example:
+  tallyrun upkeep grant-mandate --member birch --venue house-settler --cash-per-day 0 --units-per-day 0 --key birch.key
+  tallyrun upkeep appoint --member birch --venue house-settler --settles --key birch.key
+  tallyrun settler --key house-settler.key")]
+pub(crate) struct Args {
+    /// How many envelopes of up to 950 legs it has on their way at once
+    #[arg(long, default_value_t = Settler::DEFAULT_ENVELOPES as u16, value_name = "N")]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..))]
+    envelopes: u16,
+    #[command(flatten)]
+    signers: Signers,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+pub(crate) async fn run(args: Args, output: Output) -> Result<Exit> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    let session = args.connection.open_for(&args.signers)?;
+    let mut keys = args.signers.given(&session.genesis)?;
+    if keys.is_empty() {
+        ensure!(session.genesis.is_development(), "give the key to sign with: --key FILE");
+        keys.push(development_key());
+    }
+    ensure!(keys.len() <= Settler::MAX_KEYS, "give at most {} keys", Settler::MAX_KEYS);
+    let settler = Settler {
+        client: session.client.clone(),
+        keys: keys.into_iter().map(|key| Arc::new(key) as Arc<dyn Signer>).collect(),
+        envelopes: args.envelopes.into(),
+        timeout: session.timeout,
+    };
+    tokio::select! {
+        failed = settler.run(|event| report(event, output)) => match failed? {},
+        _ = tokio::signal::ctrl_c() => {}
+        _ = terminate.recv() => {}
+    }
+    Ok(Exit::Done)
+}
+
+/// It begins with the first obligation, so that a devnet without any is not followed block by block.
+pub(crate) async fn run_for_a_devnet(client: Client) {
+    let timeout = Duration::from_secs(30);
+    let is_needed = async || {
+        let listed = client.obligations(ObligationFilter::default(), timeout).await;
+        listed.is_ok_and(|listed| !listed.list.is_empty())
+    };
+    while !is_needed().await {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+    }
+    let keys = vec![Arc::new(development_key()) as Arc<dyn Signer>];
+    let settler = Settler { client, keys, envelopes: Settler::DEFAULT_ENVELOPES, timeout };
+    let Err(error) = settler.run(drop).await;
+    output::note(format!("the settler has stopped: {error}"));
+}
+
+fn development_key() -> SecretKey {
+    development::party_key(development::VENUE)
+}
+
+fn report(event: Event, output: Output) {
+    match event {
+        Event::Started { members: 0 } => {
+            output::note(
+                "warning: no member has appointed this key yet; see `tallyrun upkeep appoint`",
+            );
+        }
+        Event::Started { members } => output::note(format!("settling for {members} members")),
+        Event::Waiting(reason) => output::note(format!("waiting: {reason}")),
+        Event::Round(Round { settled_legs, refused_legs, refusal, due }) => {
+            let refused = refusal.map(|outcome| format!(", {refused_legs} refused ({outcome})"));
+            let text = format!(
+                "{settled_legs} legs settled{}; {due} obligations are due",
+                refused.unwrap_or_default()
+            );
+            let value = json!({ "settled_legs": settled_legs, "refused_legs": refused_legs, "refusal": refusal, "due": due });
+            output.print(&value, text);
+        }
+    }
+}

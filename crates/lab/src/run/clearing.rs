@@ -1,0 +1,102 @@
+//! Beside the members' load, the venue books nets for one date and then settles them.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
+use tallyrun_client::{Client, Config, Signer, Verdict};
+use tallyrun_protocol::{
+    AccountId, AssetId, Booking, Entry, Outcome, Timestamp, Transaction,
+    api::ObligationFilter,
+    development::{self, MARKET_ACCOUNTS, SECURITIES, VENUE},
+};
+use tallyrun_settler::Settler;
+use tokio::time::{sleep, timeout};
+
+use super::context::Run;
+
+const HOUSE: AccountId = AccountId(0);
+const PER_ENVELOPE: u64 = 500;
+const PATIENCE: Duration = Duration::from_secs(60);
+/// After their date.
+const SETTLED_WITHIN: Duration = Duration::from_secs(120);
+
+/// A scenario's `load.clearing`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Clearing {
+    /// In each, one account buys one security from the house.
+    pub nets: u64,
+    /// The second of the load. They are booked in the first three quarters of that time.
+    pub due_at: f64,
+}
+
+impl Clearing {
+    pub(crate) fn accounts(self) -> u64 {
+        MARKET_ACCOUNTS + self.nets.div_ceil(SECURITIES)
+    }
+
+    /// It has a runtime of its own, since a member would be late while the settler planned on theirs.
+    #[tokio::main(flavor = "multi_thread", worker_threads = 2)]
+    pub(crate) async fn conduct(self, run: Arc<Run>) -> Result<()> {
+        let client = Client::new(run.verifier.clone(), Config::new(&run.urls))?;
+        let due_us = (self.due_at * 1e6) as u64;
+        self.book(&run, &client, due_us).await?;
+        let keys = vec![Arc::new(development::party_key(VENUE)) as Arc<dyn Signer>];
+        let envelopes = Settler::DEFAULT_ENVELOPES;
+        let settler = Settler { client: client.clone(), keys, envelopes, timeout: PATIENCE };
+        let none_is_left = async || {
+            let left = client.obligations(ObligationFilter::default(), PATIENCE).await;
+            left.is_ok_and(|left| left.list.is_empty())
+        };
+        let all_settled = async {
+            run.clock.reach(due_us).await;
+            let polling = async {
+                while !none_is_left().await {
+                    sleep(Duration::from_millis(500)).await;
+                }
+            };
+            timeout(SETTLED_WITHIN, polling).await
+        };
+        tokio::select! {
+            failed = settler.run(drop) => match failed? {},
+            in_time = all_settled => in_time.with_context(|| format!("nets are left {SETTLED_WITHIN:?} after their date"))?,
+        }
+        let seconds = (run.clock.now_us() - due_us) as f64 / 1e6;
+        eprintln!("{} nets had settled {seconds:.1} s after their date", self.nets);
+        Ok(())
+    }
+
+    /// Through all validators in turn.
+    async fn book(self, run: &Run, client: &Client, due_us: u64) -> Result<()> {
+        let (settle_at, key) = (run.clock.start() + due_us / 1_000, development::party_key(VENUE));
+        let clients: Vec<_> =
+            (0..run.urls.len()).map(|nth| client.elsewhere(nth)).collect::<Result<_, _>>()?;
+        let firsts = (0..self.nets).step_by(PER_ENVELOPE as usize);
+        let sending = firsts.zip(clients.iter().cycle()).map(async |(first, client)| {
+            run.clock.reach(due_us * 3 / 4 * first / self.nets).await;
+            let nets = first..self.nets.min(first + PER_ENVELOPE);
+            let entries = nets.map(|nth| Entry::new(purchase(nth, settle_at)));
+            match client.submit(&client.sign(entries.collect(), &[&key])?, PATIENCE).await {
+                Verdict::Certified(certified) => {
+                    let failure =
+                        certified.result.outcomes.iter().find(|&&it| it != Outcome::Matched);
+                    ensure!(failure.is_none(), "a booking came to {failure:?}");
+                    Ok(())
+                }
+                other => bail!("a booking came to {other:?}"),
+            }
+        });
+        try_join_all(sending).await.map(drop)
+    }
+}
+
+fn purchase(nth: u64, settle_at: Timestamp) -> Transaction {
+    let (to, asset) =
+        (AccountId(MARKET_ACCOUNTS + nth / SECURITIES), AssetId(1 + nth % SECURITIES));
+    let currency = AssetId::CASH;
+    Transaction::Book(
+        Booking { from: HOUSE, to, asset, quantity: 1, currency, cash: 100, settle_at }.into(),
+    )
+}

@@ -1,0 +1,125 @@
+//! An obligation as the ledger keeps it.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tallyrun_protocol::{
+    AccountId, Amounts, AssetId, Digest, DuePlace, Mark, Obligation, Obligor, PartyId, Reference,
+    Timestamp, TradeId, api::ListedObligation,
+};
+
+/// An [`Obligation`] in less memory, with its place and its sponsors. All ids that exist fit 32 bits.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Owed {
+    pub id: Digest,
+    pub place: DuePlace,
+    /// `low`, and then `high`.
+    pub sides: [OwingSide; 2],
+    /// The asset, and then the currency.
+    pub assets: [u32; 2],
+    pub settle_at: Timestamp,
+    pub remaining: Amounts,
+    pub trades: u64,
+    pub due_since: Option<Timestamp>,
+    /// Absent in a net.
+    pub own: Option<Arc<OwnTerms>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OwingSide {
+    pub account: u32,
+    pub member: u32,
+    /// The party against whose quota it counts.
+    pub sponsor: u32,
+    pub mark: Mark,
+}
+
+/// What only a trade's own obligation has.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OwnTerms {
+    pub trade: TradeId,
+    pub whole: bool,
+    /// For each side.
+    pub references: [Reference; 2],
+}
+
+impl OwingSide {
+    pub(crate) fn new(account: AccountId, member: PartyId, sponsor: PartyId) -> Self {
+        let [account, member, sponsor] = [account.0, member.0, sponsor.0].map(|id| id as u32);
+        Self { account, member, sponsor, mark: Mark::None }
+    }
+
+    #[inline]
+    pub(crate) fn obligor(self) -> Obligor {
+        let (account, member) = (AccountId(self.account.into()), PartyId(self.member.into()));
+        Obligor { account, member, mark: self.mark }
+    }
+
+    /// Whether its mark takes the obligation off its member's quota, unless the other side is stopped too.
+    pub(crate) fn frees_its_member(self) -> bool {
+        self.mark == Mark::Stopped && self.sponsor == self.member
+    }
+}
+
+impl Owed {
+    pub fn obligation(&self) -> Obligation {
+        let [low, high] = self.sides.map(OwingSide::obligor);
+        let [asset, currency] = self.assets.map(|asset| AssetId(asset.into()));
+        Obligation {
+            id: self.id,
+            low,
+            high,
+            asset,
+            currency,
+            settle_at: self.settle_at,
+            quantity: self.remaining.quantity,
+            cash: self.remaining.cash,
+            trades: self.trades,
+            whole: self.is_whole(),
+            trade: self.own.as_ref().map(|own| own.trade),
+            due_since: self.due_since,
+        }
+    }
+
+    pub fn listed(&self) -> ListedObligation {
+        let [low_reference, high_reference] = self.references();
+        let obligation = self.obligation();
+        ListedObligation { place: self.place, obligation, low_reference, high_reference }
+    }
+
+    /// The time from which it is to fall due or, once it has, to lapse.
+    pub fn next_turn(&self) -> Timestamp {
+        self.due_since.map_or(self.place.time, |since| since + Obligation::LAPSE_MS)
+    }
+
+    pub(crate) fn references(&self) -> [Reference; 2] {
+        self.own.as_ref().map_or_else(Default::default, |own| own.references)
+    }
+
+    pub(crate) fn is_whole(&self) -> bool {
+        self.own.as_ref().is_some_and(|own| own.whole)
+    }
+
+    #[inline]
+    pub(crate) fn is_stopped(&self) -> bool {
+        self.sides.iter().any(|side| side.mark == Mark::Stopped)
+    }
+
+    pub(crate) fn has_both_marks(&self) -> bool {
+        self.sides.iter().all(|side| side.mark != Mark::None)
+    }
+
+    /// Trades can still be added to it, so its id must not come free.
+    pub(crate) fn is_open_net(&self) -> bool {
+        self.own.is_none() && self.due_since.is_none()
+    }
+
+    /// The parties against whose quotas it counts. There is always one, or memory would have no bound.
+    pub(crate) fn counts_against(&self) -> [Option<u32>; 2] {
+        let both_stopped = self.sides.iter().all(|side| side.mark == Mark::Stopped);
+        let payer =
+            |side: OwingSide| (both_stopped || !side.frees_its_member()).then_some(side.sponsor);
+        let [low, high] = self.sides.map(payer);
+        [low, high.filter(|_| high != low)]
+    }
+}

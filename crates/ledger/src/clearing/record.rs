@@ -1,0 +1,245 @@
+//! Ends a block: changes the obligations as its transactions have decided, lets those fall due or lapse
+//! whose turn has come, and tells their members.
+
+use std::sync::Arc;
+
+use tallyrun_executor::{Engine, Team};
+use tallyrun_protocol::api::PendingSide;
+use tallyrun_protocol::{
+    Amounts, AssetId, Booking, Change, Dated, Digest, DuePlace, Event, Height, Instruction, Mark,
+    Obligation, Obligor, PartyId, Posting, Side, Timestamp, Waiver, What,
+};
+
+use super::{Clearing, Owed, OwingSide, OwnTerms, Prepared, Step, book};
+use crate::Books;
+use crate::notices::Notices;
+
+/// One change to one obligation.
+pub(crate) struct Update<'a> {
+    /// Of the transaction that decided it, if one did.
+    index: Option<u32>,
+    action: Action<'a>,
+}
+
+enum Action<'a> {
+    Book(&'a book::Prepared<'a>),
+    /// With what it would be if it were new.
+    Match(Box<Owed>),
+    Settle(&'a Digest, &'a Amounts),
+    Mark(&'a Waiver),
+    /// It falls due, or lapses.
+    Turn(&'a Digest),
+}
+
+/// What an update means outside the obligation. An addition to a net has none.
+#[derive(Default)]
+struct Effect {
+    counted_before: [Option<u32>; 2],
+    counted_after: [Option<u32>; 2],
+    events: Vec<(PartyId, Event)>,
+    /// The index of a waiver that has set a mark, and left the obligation standing.
+    pending: Option<u32>,
+}
+
+/// Records the steps that did not fail, and the `matches` of dated instructions. Returns the waivers whose
+/// outcome is `pending`.
+pub(crate) fn record<'a>(
+    books: &mut impl Books,
+    (clearing, height): (&'a Clearing<'a>, Height),
+    (succeeded, matches): (impl Fn(usize) -> bool, Vec<Update<'a>>),
+    notices: &mut Notices,
+    team: Team<'_>,
+) -> Vec<Step<'a>> {
+    let mut updates = matches;
+    updates.reserve(clearing.steps.len());
+    let steps = clearing.steps.iter().zip(&clearing.prepared);
+    for (step, prepared) in steps.filter(|(step, _)| succeeded(step.group)) {
+        let update = |action| Update { index: Some(step.index), action };
+        match prepared {
+            Prepared::Book(book) => updates.push(update(Action::Book(book))),
+            Prepared::Waive(waive) => updates.push(update(Action::Mark(waive.waiver))),
+            Prepared::Settle(settle) => updates.extend(settle.legs.iter().map(|leg| {
+                update(Action::Settle(&leg.id, leg.moves.as_ref().expect("the step did not fail")))
+            })),
+        }
+    }
+    updates.sort_by_key(|update| update.index);
+    let pending = apply(books, &updates, (height, clearing.now), notices, team);
+    let step = |index: u32| clearing.steps[clearing.positions[index as usize] as usize];
+    pending.into_iter().map(step).collect()
+}
+
+/// Returns how many have fallen due or lapsed.
+pub(crate) fn take_turns(
+    books: &mut impl Books,
+    (height, now): (Height, Timestamp),
+    notices: &mut Notices,
+    engine: &impl Engine,
+) -> usize {
+    let ids = books.owed_in_turn(now, Obligation::TURNS_PER_BLOCK);
+    let updates =
+        Vec::from_iter(ids.iter().map(|id| Update { index: None, action: Action::Turn(id) }));
+    apply(books, &updates, (height, now), notices, engine.team(ids.len()));
+    ids.len()
+}
+
+fn apply(
+    books: &mut impl Books,
+    updates: &[Update<'_>],
+    block: (Height, Timestamp),
+    notices: &mut Notices,
+    team: Team<'_>,
+) -> Vec<u32> {
+    let apply_one = |update: &Update<'_>, slot: &mut Option<Owed>| update.apply(slot, block);
+    let mut pending = Vec::new();
+    for effect in books.change_owed(updates, Update::id, apply_one, team) {
+        books.registry_mut().recount_obligation(effect.counted_before, effect.counted_after);
+        effect.events.into_iter().for_each(|(member, event)| notices.of(member).tell(event));
+        pending.extend(effect.pending);
+    }
+    pending
+}
+
+impl Update<'_> {
+    /// For the two sides of a dated trade. The second has just arrived, with these further terms.
+    pub(crate) fn of_match(
+        [first, second]: [PendingSide; 2],
+        dated: &Dated,
+        now: Timestamp,
+    ) -> Self {
+        let PendingSide { height, index, instruction, .. } = second;
+        let Instruction { member, counterparty, trade, .. } = instruction;
+        let both =
+            if instruction.side == Side::Deliver { [second, first] } else { [first, second] };
+        let terms = instruction.dated(*dated).trade_with(first.instruction.account);
+        let sides = both.map(|side| {
+            let Instruction { account, member, .. } = side.instruction;
+            OwingSide::new(account, member, member)
+        });
+        let opening = DuePlace { time: now, height, index };
+        let owed = if dated.nets_at(now) {
+            open(terms.net(), &terms, sides, opening)
+        } else {
+            let references = low_first(&terms, both.map(|side| side.reference));
+            let whole = both.iter().flat_map(|side| side.dated).any(|dated| dated.whole);
+            let own = Some(Arc::new(OwnTerms { trade, whole, references }));
+            let id = Obligation::id_of_trade([member, counterparty], trade);
+            Owed { own, ..open(id, &terms, sides, opening) }
+        };
+        Self { index: Some(index), action: Action::Match(Box::new(owed)) }
+    }
+
+    #[inline]
+    fn id(&self) -> &Digest {
+        match &self.action {
+            Action::Book(book) => &book.net,
+            Action::Match(new) => &new.id,
+            Action::Mark(waiver) => &waiver.obligation,
+            Action::Settle(id, _) | Action::Turn(id) => id,
+        }
+    }
+
+    #[inline]
+    fn apply(&self, slot: &mut Option<Owed>, (height, now): (Height, Timestamp)) -> Option<Effect> {
+        let Some(owed) = slot else {
+            let counted_after = slot.insert(self.opened(height, now)?).counts_against();
+            return Some(Effect { counted_after, ..Effect::default() });
+        };
+        let mut effect = Effect { counted_before: owed.counts_against(), ..Effect::default() };
+        let mut moved = Amounts::default();
+        let change = match self.action {
+            Action::Book(book) => return add(owed, book.booking.amounts()),
+            Action::Match(ref new) => return add(owed, new.remaining),
+            Action::Settle(_, &amounts) => {
+                moved = amounts;
+                owed.remaining.quantity -= moved.quantity;
+                owed.remaining.cash -= moved.cash;
+                Change::Settled
+            }
+            Action::Mark(&Waiver { member, mark, .. }) => {
+                let mark = Mark::from(mark);
+                let own = owed.sides.iter_mut().filter(|side| side.obligor().member == member);
+                own.for_each(|side| side.mark = mark);
+                let ends = owed.has_both_marks() && !owed.is_open_net();
+                effect.pending = self.index.filter(|_| !ends && mark != Mark::None);
+                if ends { Change::Waived } else { Change::Marked }
+            }
+            Action::Turn(_) if owed.due_since.is_some() => Change::Lapsed,
+            Action::Turn(_) if owed.has_both_marks() => Change::Waived,
+            Action::Turn(_) => {
+                owed.due_since = Some(now);
+                Change::Due
+            }
+        };
+        let obligation = owed.obligation();
+        effect.events = events(self.index, (change, obligation), moved, owed);
+        if change.ends(&obligation) {
+            *slot = None;
+        } else {
+            effect.counted_after = owed.counts_against();
+        }
+        Some(effect)
+    }
+
+    /// Nothing for a member that changes its mark just after the other's has ended the obligation.
+    fn opened(&self, height: Height, now: Timestamp) -> Option<Owed> {
+        match &self.action {
+            Action::Book(book) => {
+                let opening = DuePlace { time: now, height, index: self.index? };
+                Some(open(book.net, book.booking, book.sides(), opening))
+            }
+            Action::Match(new) => Some((**new).clone()),
+            Action::Mark(_) => None,
+            Action::Settle(..) | Action::Turn(_) => unreachable!("nothing else has named it"),
+        }
+    }
+}
+
+/// The obligation of one trade. The sides are the seller's and the buyer's.
+fn open(id: Digest, trade: &Booking, sides: [OwingSide; 2], opening: DuePlace) -> Owed {
+    Owed {
+        id,
+        place: DuePlace { time: opening.time.max(trade.settle_at), ..opening },
+        sides: low_first(trade, sides),
+        assets: [trade.asset, trade.currency].map(|AssetId(id)| id as u32),
+        settle_at: trade.settle_at,
+        remaining: trade.amounts(),
+        trades: 1,
+        due_since: None,
+        own: None,
+    }
+}
+
+fn low_first<T>(trade: &Booking, [seller, buyer]: [T; 2]) -> [T; 2] {
+    if trade.from < trade.to { [seller, buyer] } else { [buyer, seller] }
+}
+
+/// It takes 2^63 trades to overflow.
+#[inline]
+fn add(net: &mut Owed, trade: Amounts) -> Option<Effect> {
+    net.remaining.quantity += trade.quantity;
+    net.remaining.cash += trade.cash;
+    net.trades += 1;
+    None
+}
+
+/// One for each of its members.
+fn events(
+    index: Option<u32>,
+    (change, obligation): (Change, Obligation),
+    moved: Amounts,
+    owed: &Owed,
+) -> Vec<(PartyId, Event)> {
+    let Obligation { low, high, .. } = obligation;
+    let posting = |(side, asset, amount): (Obligor, AssetId, i128)| {
+        let other = if side == low { high } else { low };
+        Posting { account: side.account, other_account: Some(other.account), asset, amount }
+    };
+    let event = |(member, reference)| {
+        let own = obligation.gains(moved).filter(|(side, ..)| side.member == member);
+        let what = What::Obligation { change, obligation };
+        (member, Event { index, postings: own.map(posting).collect(), reference, what })
+    };
+    let members = if low.member == high.member { 1 } else { 2 };
+    [low.member, high.member].into_iter().zip(owed.references()).take(members).map(event).collect()
+}

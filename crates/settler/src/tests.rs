@@ -1,0 +1,227 @@
+//! The planner against a few lines that stand for the ledger. `crates/cli/tests` runs the whole on validators.
+
+use std::collections::BTreeMap;
+
+use rand::{RngExt, SeedableRng, seq::SliceRandom};
+use rand_chacha::ChaCha8Rng;
+use tallyrun_protocol::*;
+use tokio::time::Instant;
+
+use crate::{
+    authority::Authority,
+    pass::{Pass, Set},
+    setbacks::{Activity, Setbacks, Way},
+    view::View,
+};
+
+const HOUSE: u64 = 9;
+
+/// Each account is a member's only one.
+#[derive(Default)]
+struct Day {
+    balances: BTreeMap<(u64, u64), i128>,
+    due: BTreeMap<Digest, Obligation>,
+    view: View,
+}
+
+impl Day {
+    fn with(balances: &[(u64, u64, i128)]) -> Self {
+        let balances = balances.iter().map(|&(account, asset, amount)| ((account, asset), amount));
+        Self { balances: balances.collect(), ..Self::default() }
+    }
+
+    fn net(
+        &mut self,
+        (from, to): (u64, u64),
+        asset: u64,
+        quantity: i128,
+        cash: i128,
+    ) -> &mut Obligation {
+        let side = |id| Obligor { account: AccountId(id), member: PartyId(id), mark: Mark::None };
+        let (id, sign) = (Digest::of("test", &self.due.len()), if from < to { 1 } else { -1 });
+        self.due.entry(id).or_insert(Obligation {
+            id,
+            low: side(from.min(to)),
+            high: side(from.max(to)),
+            asset: AssetId(asset),
+            currency: AssetId::CASH,
+            settle_at: Timestamp(0),
+            quantity: sign * quantity,
+            cash: sign * cash,
+            trades: 1,
+            whole: false,
+            trade: None,
+            due_since: Some(Timestamp(0)),
+        })
+    }
+
+    fn trade(
+        &mut self,
+        route: (u64, u64),
+        asset: u64,
+        quantity: i128,
+        cash: i128,
+    ) -> &mut Obligation {
+        let obligation = self.net(route, asset, quantity, cash);
+        obligation.trade = "T".parse().ok();
+        obligation
+    }
+
+    fn show(&mut self) {
+        self.view.due.clear();
+        self.due.values().for_each(|&obligation| self.view.hear_of(obligation));
+        for id in 0..=HOUSE {
+            let own = self.balances.range((id, 0)..(id + 1, 0));
+            let holdings = own.map(|(&(_, asset), &amount)| Holding {
+                asset: AssetId(asset),
+                amount: amount as u64,
+            });
+            let account = Account {
+                member: PartyId(id),
+                frozen: false,
+                holdings: holdings.collect(),
+                held: Vec::new(),
+            };
+            self.view.note_account(AccountId(id), Height(0), Some(account));
+        }
+    }
+
+    /// The ledger must take each set.
+    fn execute(&mut self, set: &Set) {
+        for leg in set.terms().legs {
+            let obligation = self.due.get_mut(&leg.obligation).unwrap();
+            let moved = obligation.part(leg.part).unwrap();
+            for (side, asset, gain) in obligation.gains(moved) {
+                *self.balances.entry((side.account.0, asset.0)).or_default() += gain;
+            }
+            obligation.quantity -= moved.quantity;
+            obligation.cash -= moved.cash;
+            if obligation.remaining().size() == 0 {
+                self.due.remove(&leg.obligation);
+            }
+        }
+        assert!(self.balances.values().all(|&amount| amount >= 0));
+    }
+
+    /// Each round's envelopes commit in a random order.
+    fn settle(&mut self) {
+        for number in 1..=6 {
+            self.show();
+            let is_free = |obligation: &Obligation| obligation.low.mark != Mark::Stopped;
+            let mut pass = Pass::new(&mut self.view, number, is_free);
+            while !pass.is_over() {
+                let mut parcels = pass.round(&self.view, &Setbacks::default(), 4);
+                parcels.shuffle(&mut rand::rng());
+                parcels.iter().flatten().for_each(|set| self.execute(set));
+                self.show();
+            }
+        }
+    }
+
+    fn balance(&self, account: u64, asset: u64) -> i128 {
+        self.balances.get(&(account, asset)).copied().unwrap_or(0)
+    }
+}
+
+#[test]
+fn a_ring_of_empty_accounts_settles_around_a_trade_that_cannot() {
+    let mut day = Day::default();
+    for route in [(0, 1), (1, 2), (2, 0)] {
+        day.trade(route, 1, 100, 1_000);
+    }
+    let hopeless = day.trade((3, 1), 1, 100, 2_000).id;
+    day.net((4, 5), 1, 0, 0);
+    day.settle();
+    assert_eq!(Vec::from_iter(day.due.into_keys()), [hopeless]);
+}
+
+#[test]
+fn a_short_seller_delivers_what_it_has_unless_the_trade_is_whole() {
+    for (whole, delivered, paid) in [(false, 550, 23_100_001), (true, 0, 0)] {
+        let mut day = Day::with(&[(0, 1, 550), (1, 0, 42_000_001)]);
+        day.trade((0, 1), 1, 1_000, 42_000_001).whole = whole;
+        day.settle();
+        assert_eq!((day.balance(1, 1), day.balance(0, 0)), (delivered, paid));
+    }
+}
+
+#[test]
+fn a_member_is_paid_its_gains_only_together_with_its_losses() {
+    // One share makes the gain look like a sale, with or without others' nets to give it a price.
+    for (shares, others) in [(0, 0), (1, 0), (1, 6)] {
+        for mark in [Mark::Stopped, Mark::None] {
+            let mut day = Day::with(&[(HOUSE, 0, 5_000_000), (0, 1, 1)]);
+            day.net((0, HOUSE), 1, shares, 1_000_000);
+            day.net((0, HOUSE), 2, 0, -1_000_000).low.mark = mark;
+            (1..=others).for_each(|seller| _ = day.net((seller, HOUSE), 1, 10, 10_000));
+            day.settle();
+            assert_eq!(day.balance(0, 0), 0);
+            assert_eq!(day.due.len() as u64, others + if mark == Mark::None { 0 } else { 2 });
+        }
+    }
+}
+
+#[test]
+fn a_member_that_fails_a_small_loss_gets_the_rest_of_its_gain() {
+    let mut day = Day::with(&[(HOUSE, 0, 5_000_000)]);
+    day.net((0, HOUSE), 1, 0, 1_000_000);
+    day.net((0, HOUSE), 2, 0, -300_000).low.mark = Mark::Stopped;
+    day.settle();
+    assert_eq!(day.balance(0, 0), 700_000);
+}
+
+#[test]
+fn no_net_settles_until_all_of_its_date_have_fallen_due() {
+    let mut day = Day::with(&[(HOUSE, 0, 1_000)]);
+    day.net((0, HOUSE), 1, 0, 1_000).settle_at = Timestamp(5);
+    day.settle();
+    assert_eq!(day.balance(0, 0), 0);
+    let quiet_block = Checkpoint { time: Timestamp(5), ..Checkpoint::default() };
+    day.view.observe(&quiet_block, std::iter::empty(), std::iter::empty());
+    day.settle();
+    assert_eq!(day.balance(0, 0), 1_000);
+}
+
+#[test]
+fn no_plan_is_refused_in_any_order_of_its_envelopes_and_with_any_amounts() {
+    for seed in 0..24 {
+        let mut dice = ChaCha8Rng::seed_from_u64(seed);
+        let bits = [4, 20, 70][seed as usize % 3];
+        let mut day = Day::default();
+        for place in (0..=HOUSE).flat_map(|account| (0..4).map(move |asset| (account, asset))) {
+            day.balances.insert(place, dice.random_range(0..1 << (bits + seed % 5).min(58)));
+        }
+        let count = if seed < 3 { 2_000 } else { 30 };
+        for _ in 0..count {
+            let from = dice.random_range(0..=HOUSE);
+            let route = (from, (from + dice.random_range(1..=HOUSE)) % (HOUSE + 1));
+            let mut amount = || {
+                dice.random_range(-1 << (bits - 3)..1_i128 << bits) >> dice.random_range(0..bits)
+            };
+            let (quantity, cash) = (amount(), amount());
+            match dice.random_range(0..3) {
+                0 => day.trade(route, 1, quantity, cash).whole = dice.random(),
+                asset => _ = day.net(route, asset + 1, quantity, cash),
+            }
+        }
+        day.settle();
+        assert!(day.due.len() < count, "seed {seed}");
+    }
+}
+
+#[test]
+fn whoever_spoils_a_set_is_sent_alone_for_a_while_and_nobody_else_is() {
+    let mut day = Day::default();
+    let nets = [0, 1].map(|member| *day.net((member, HOUSE), 1, 10, 100));
+    let payers = [AccountId(0), AccountId(1)].into_iter().collect();
+    let set = Set { legs: nets.map(|net| (net, 0)).into(), payers };
+    let (mut froze, mut spent) = (Activity::default(), Activity::default());
+    froze.note(&Transaction::Freeze { account: AccountId(0) }, &[]);
+    [0, HOUSE].into_iter().for_each(|account| spent.note_movement(AccountId(account)));
+    for (activity, outcome) in [(froze, Outcome::Frozen), (spent, Outcome::InsufficientCash)] {
+        let (mut setbacks, now) = (Setbacks::default(), Instant::now());
+        setbacks.note(&set, activity.culprits(&set, outcome, &Authority::default()), now);
+        assert_eq!(nets.map(|net| setbacks.way(&net, now)), [Way::Alone, Way::InASet]);
+        assert_eq!(setbacks.way(&nets[0], now + std::time::Duration::from_secs(2)), Way::InASet);
+    }
+}
