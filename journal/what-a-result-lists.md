@@ -4,7 +4,7 @@ A block must tell all its movements to a reader that knows no balance. The expor
 Today a transaction spells its movements out, with two exceptions: a sweep's amount is in the result's `swept`, and the other account of a matched instruction is in its ending.
 
 Obligations will break that. A `settle` names obligations by their ids, so the accounts, assets and amounts are in the state and not in the transaction. A later rule may move something with no transaction at all.
-**This page decides how such movements are listed. None of that is built yet.** What is built is the first half, `Transaction::legs()`.
+**This page decides how such movements are listed.** The first half, `Transaction::legs()`, was built with it, and the second with [the obligations](obligations.md).
 
 ## One function for what a transaction moves
 

@@ -49,8 +49,7 @@ def test_the_readmes_trades_settle_and_reach_the_console_and_postgresql(clone, p
             second_terminal = ["pg_virtualenv", "-t", "bash", "-euc", script]
             output = subprocess.run(second_terminal, check=True, **pipes).stdout
             print(output)
-            assert "1000 S101, of which 10 S101 held" in output
-            settled = r'settled: trade "T-1@\d{13}": member 1 receives 10 S101 into account 101'
+            settled = r'settled: trade "T-1@\d{13}" between .*\n  account 101 got 10 S101'
             assert re.search(settled, output)
             ended = r"\[pending\]\)\nCertified\(.*\[settled\]\)\nSettled\(.*=101\)\n15$"
             assert re.search(ended, output, re.MULTILINE)
