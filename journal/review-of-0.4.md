@@ -57,6 +57,47 @@ With a pool of one connection the export waits in silence, so the guide now asks
 Twenty wrong rules were planted in the ledger: in payments, the order of outcomes, matching, mandates, motions, seats and epochs. The merged model caught all 20, and so did the old one beside it. A soak of a million transactions caught 8. Eleven
 of the rest are about seats, motions and a new day. The last paid a trade's cash to the buyer, and passed because the soak had never compared balances. It does now, and catches that at height 1. The timings were compared by reading, and no value differs.
 
+## The rules of obligations
+
+The amended rules were attacked by reading, before any byte was fixed. These were mended in the rules or the settler.
+
+| Attack | Mend |
+|---|---|
+| A net needed the house's consent only while the house had a settler. In the block in which that mandate ended or was revoked, a member could settle its gains alone | A net always needs both sides |
+| The settler was to hold back a net *without delivery* until its member had paid. A net of one share against a million passed | It values each net |
+| Once a side had a mark, no close-out was safe. The marked member took its mark back a block earlier, kept the compensation and settled | `last` |
+| A member that changed its mark in each block kept the other from stopping the obligation | Only taking a mark back takes both sides |
+| Two nets of 3 × 2^64 between one member's accounts settle with a sum of 0, and their postings fit no `u64` | Each reader takes them, and the check from outside sends them |
+
+The documents now also say that a stop gives up all of a net, even one to which a thief has only added, and that a mark stays after a part has settled. Tried in vain: an obligation that counts against nobody, an id
+that returns, a repo with one side sent beforehand, rounding, lapsing out of order, and marks and settlements in any order within a block.
+
+## Ed25519 in vector lanes
+
+Each bound of a limb was computed again, and the decoding, the check of `s`, the signed digits, the batched equation and every `unsafe` were read. Both back ends then agreed with dalek on 11,000 fresh cases of the fuzzer, and on 6,000 sums whose
+digits were chosen at the edges. One bad signature was put at each place of each group of up to 140, and into groups of up to 100,000 keys: none of 21,003 was accepted. The fuzzer found three planted faults of a carry or a borrow, each in its first case.
+No fault was found, but a gap in the tests: with coefficients of only 32 bits, the fuzzer still passed.
+
+## Instructions in flat pages
+
+Only read: the bounds by which the overdue are found, the lists while a block is undone, the table of slots, and the hashed form against the old. Nothing was found that changes a root or an answer. But each write to a page's last slot copied the page twice,
+and amendments would have let one member cause 100,000 of those in a block.
+
+## Deputies, and Δ from the links
+
+Only read. Tried in vain: beats or offences that reach only half of the validators, liars that decline for ever or propose after declining, split votes, the reply to a sounding as a witness for rule 6, and schedules of release 0.3.0.
+Liars that all decline keep a validator that restarts from being excused, which is within the bounds.
+
+## Cutting off flooders
+
+Only read. Each cut renewed the memory of the offence, so one slip would have cut a validator with a heavy lane off for ever. And a cut went on while the quorum needed that validator.
+No way was found to make an honest peer pass on something that gets it cut off.
+
+## Promises 90 to 102 of the check from outside
+
+Each was compared with its document, and each test that it names exists. Three narrow older promises, and each is a decision that the documents state with its price. Waiting for operators (92) is what keeps restored machines from a second chain. Asking
+around (94) is the only way to know that an epoch lasts. A stop of all (101) lets the old rules of ordering go. The list lacked two conditions that the documents have, and did not say that the hour of 92 counts from the last block. They are now W29 to W31.
+
 ## Changed fault tests since 0.3.0
 
 All by reading their differences, unless a run is named.
