@@ -33,7 +33,7 @@ Installing takes Rust or a wheel. Of an `SSLContext` only the listed authorities
 | Python's tests of | Are now, in `crates/client` |
 |---|---|
 | The transcripts, and the place in line | `transcripts.rs`, `heights.rs`, `line.rs` |
-| Inquiries after an outage | `aftermath.rs` |
+| Inquiries after an outage, and an expiry beside a silent third | `aftermath.rs` |
 | The reasons for *not known* | `reasons.rs` |
 | Floods beside an answer, and connections that serve again | `proxies.rs` |
 | The roll call, and a standby that never answers | `failover.rs` |

@@ -101,7 +101,10 @@ impl Submissions {
             fate => return Ok(fate),
         }
         inquiry.wait = Wait::Certified;
-        inquiry.answer().await
+        match inquiry.answer().await {
+            Err(refusal) => Box::pin(inquiry.review(refusal)).await,
+            fate => fate,
+        }
     }
 }
 

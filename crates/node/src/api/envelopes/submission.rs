@@ -75,7 +75,7 @@ impl Inquiry<'_> {
     }
 
     /// Every refusal of an envelope leaves through here, which gathers what [`refusals::answer`] needs.
-    async fn review(&self, mut refusal: Problem) -> Result<Fate, Problem> {
+    pub(super) async fn review(&self, mut refusal: Problem) -> Result<Fate, Problem> {
         let mut may_wait = true;
         let mut searched = self.search_after(&refusal).await;
         loop {
