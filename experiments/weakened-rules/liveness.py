@@ -17,6 +17,7 @@ from run import BUILD, ROOT, check, weakened_copy
 VIEWS, PROPOSE, VOTE, CATCH_UP, AVAILABILITY, OWN_LANE, HANDOVER = (
     f"steps/{name}.rs" for name in ("views", "propose", "vote", "catch_up", "availability", "own_lane", "handover"))
 PACEMAKER, PEERS, CLOCK = (f"liveness/{name}.rs" for name in ("pacemaker", "peers", "clock"))
+DEPUTIES, ATTENDANCE = "steps/deputies.rs", "liveness/attendance.rs"
 ELECTION = "../../protocol/src/leader_election.rs"
 
 # For each rule: (file, text, replacement), as in run.py.
@@ -24,8 +25,18 @@ RULES = {
     "supply blocks to the leader": (VIEWS, "for (count, to) in lacking {", "SAME if WEAK { break; }"),
     "certificates to two near peers": (VIEWS, "self.peers.nearest(NEAR_PEERS)", "self.peers.nearest(if WEAK { 0 } else { NEAR_PEERS })"),
     "a QC in place of the vote": (VIEWS, "leader != self.me && has_voted", "leader != self.me && (WEAK || has_voted)"),
-    "restart timers on a higher QC": (PACEMAKER, "|(qc, _)| qc == high_qc", "SAME || WEAK"),
-    "skip a silent leader at once": (PACEMAKER, "_ if leader == Leader::Silent", "SAME && !WEAK"),
+    "restart timers on a higher QC": (PACEMAKER, "if !is_higher ||", "SAME WEAK ||"),
+    "no restart for a leader that has led": (VIEWS, "self.has_led(leader)", "SAME && !WEAK"),
+    "pass over a quiet leader": (DEPUTIES, "self.attendance.is_quiet(validator)", "SAME && !WEAK"),
+    "pass over one that has declined": (DEPUTIES, "self.attendance.is_excused(validator, view)", "SAME && !WEAK"),
+    "pass over a suspect": (DEPUTIES, "self.is_suspect(validator)", "SAME && !WEAK"),
+    "no deputy for a turn that is owed": (DEPUTIES, "self.peers[scheduled].owes_turn", "SAME && !WEAK"),
+    "one that has proposed is not away": (DEPUTIES, "block.parent == parent.id()", "SAME && !WEAK"),
+    "at most f are quiet": (ATTENDANCE, "was_quiet || may_add", "SAME || WEAK"),
+    "at most f are excused": (ATTENDANCE, "self.first_turns.iter().filter(declines).count() <= self.max_faulty", "(WEAK || SAME)"),
+    "wait to see whether the leader has died": (PACEMAKER, "_ if leader == Leader::Fading", "SAME && !WEAK"),
+    "admit a parked block that has a QC": (VOTE, "Some(block.id()) == high", "SAME && !WEAK"),
+    "leave a view whose votes are split": (VIEWS, "self.votes.dissent(view)", "if WEAK { 0 } else { SAME }"),
     "call nobody silent without a quorum": (VIEWS, "self.active_count() >= self.committee.quorum()", "(WEAK || SAME)"),
     "call nobody silent just after an outage": (VIEWS, "self.now.ms >= self.peers.returning_until_ms", "(WEAK || SAME)"),
     "leave a view that its leader has left": (PACEMAKER, "_ if leader == Leader::HasGivenUp", "SAME && !WEAK"),
@@ -45,7 +56,6 @@ RULES = {
     "wait for batches that f+1 have voted for": (AVAILABILITY, "assembly.due_ms = u64::MAX;", "if !WEAK { SAME }"),
     "count a fork as a late batch": (AVAILABILITY, "self.lanes.forks(batch)", "SAME && !WEAK"),
     "no idling when awaited": (PROPOSE, "&& !is_awaited", "&& (WEAK || !is_awaited)"),
-    "call validators absent": (PROPOSE, "take(self.committee.max_faulty())", "take(if WEAK { 0 } else { self.committee.max_faulty() })"),
     "wait for the leader to stand by its early block": (VOTE, "(!is_early ||", "(WEAK || !is_early ||"),
     "ignore a suspect's proposals": ("steps/mod.rs", "| Message::Proposal(_) => return,",
                                      "=> return, Message::Proposal(_) if !WEAK => return,"),
@@ -53,7 +63,7 @@ RULES = {
     "no grace for a lane that was late": (AVAILABILITY, "self.holdings.has_been_late(range.lane, now_ms)", "SAME && !WEAK"),
     "ask twice as many for batches": (AVAILABILITY, "let most = if is_awaited", "SAME && !WEAK"),
     "acknowledge late lanes": (AVAILABILITY, "self.holdings.is_late(lane, self.now.ms)", "SAME && !WEAK"),
-    "vote for no suspect's block": (VOTE, "!self.forfeits_turn(it.block.author)", "WEAK || SAME"),
+    "vote for no suspect's block": (VOTE, "!self.is_forfeited(*scheduled, block.author)", "(WEAK || SAME)"),
     "doubt a suspect's lane": (AVAILABILITY, "|| self.is_suspect(lane)", "SAME && !WEAK"),
     "take a fork for a late batch": (AVAILABILITY, "if self.lanes.forks(batch)", "SAME && !WEAK"),
     "let no suspect vouch": ("mempool/holdings.rs", "if voter.is_suspect", "SAME && !WEAK"),
@@ -87,11 +97,9 @@ RULES = {
     "give up a time that refuses the chain": (CLOCK, "chain <= self.offset.saturating_add_unsigned(max_skew_ms)", "(WEAK || SAME)"),
     "bench a missed turn": (ELECTION, "schedule.benched.push(leader);", "if !WEAK { SAME }"),
     "pardon": (ELECTION, "(parent.height + 1).0.is_multiple_of(PARDON_EVERY_BLOCKS)", "SAME && !WEAK"),
-    "bench nobody for starting late": (ELECTION, "parent.height.0 < STARTING_BLOCKS", "SAME && !WEAK"),
     "space out unproven leaders": (ELECTION, "&& !is_proven(&next)", "SAME && !WEAK"),
     "no spacers until somebody fails": (ELECTION, "!schedule.benched.is_empty()", "(WEAK || SAME)"),
     "no spacer twice in three views": (ELECTION, "!schedule.next.contains(id)", "(WEAK || SAME)"),
-    "a rotation skips at most f": (ELECTION, "usize::from(passed_over) < committee.max_faulty()", "(WEAK || SAME)"),
     "everybody leads after 12 failed views": (ELECTION, "if steps > HISTORY_LASTS_VIEWS", "SAME && !WEAK"),
     "top up lanes so that at most f are short": ("../../protocol/src/lane_limits.rs", "sorted.get(faulty)", "SAME.filter(|_| !WEAK)"),
 }

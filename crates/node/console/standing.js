@@ -6,7 +6,6 @@ import { $, count, html, show } from "./page.js";
 const TIMEOUTS = {
   restarted: "This validator had only just started.",
   joined: "More than f others had given up on it.",
-  leader_silent: "Nothing had come from its leader lately.",
   no_proposal: "No proposal that could be voted for came in time.",
   leader_suspect: "Its leader has been caught lying, or its last turn outlasted the timers.",
   missing_batches: "The batches that its block orders did not come.",
@@ -14,7 +13,7 @@ const TIMEOUTS = {
   no_quorum: "This validator voted, but no quorum of votes formed.",
 };
 const SKIPS = {
-  absent: "The recent blocks all say that it is not voting. It leads again once it votes.",
+  absent: "The validator is silent or still starting. Deputies lead its views until it is back.",
   missed_turn: "The chain has no block for a view that it was to lead. It waits for a pardon.",
 };
 const SUSPICIONS = {

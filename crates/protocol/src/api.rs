@@ -306,7 +306,7 @@ pub struct ViewGivenUp {
     pub view: View,
     /// Who was to lead it, if that was known.
     pub leader: Option<ValidatorId>,
-    /// Such as `leader_silent`, `no_proposal` or `no_quorum`.
+    /// Such as `no_proposal`, `missing_batches` or `no_quorum`.
     pub reason: String,
     /// By that validator's clock.
     pub time: Timestamp,

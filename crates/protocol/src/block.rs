@@ -34,15 +34,15 @@ pub struct Schedule {
     pub next: [ValidatorId; 2],
     /// The last validator that got its turn by the rotation, which goes on from there.
     pub cursor: ValidatorId,
-    /// How many validators the cursor has skipped in this rotation.
+    /// Zero, except in blocks of release 0.3.0. Nothing reads it, but a block's id covers it.
     pub passed_over: u16,
     /// The last proven validator that was put between two that are not. These have a rotation of their own.
     pub spacer: ValidatorId,
-    /// Those whose last turn gave the chain a block.
+    /// Those whose last turn gave the chain a block, their own or a deputy's.
     pub proven: Signers,
     /// Up to f that have missed a turn, the latest last.
     pub benched: Vec<ValidatorId>,
-    /// For each validator, how many blocks in a row have said that it is not voting.
+    /// A byte for each seat. Like `passed_over`, they are zero and only hashed.
     pub absences: Vec<u8>,
 }
 

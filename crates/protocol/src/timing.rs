@@ -25,11 +25,6 @@ pub const IDLE_INTERVAL_MS: u64 = BLOCK_INTERVAL_MS;
 
 /// While execution keeps up, a block's certificate is for one of the last so many blocks.
 pub const PROMPT_BLOCKS: u64 = blocks_in(800);
-/// A validator is absent once this many blocks in a row say so, or f+1 if that is fewer. Every validator
-/// remembers as many.
-pub const ABSENT_AFTER_BLOCKS: usize = blocks_in(1_600) as usize;
-// With a third lying, eight blocks in a row are by liars less than once in 10,000 views.
-const _: () = assert!(ABSENT_AFTER_BLOCKS >= 8);
 /// The validator that has been benched longest gets a new chance at every such height, so in the long
 /// run liars can make one view in this many fail.
 pub const PARDON_EVERY_BLOCKS: u64 = blocks_in(204_800);
@@ -38,6 +33,10 @@ pub const SHUFFLE_EVERY_VIEWS: u64 = blocks_in(204_800);
 
 // What a validator keeps, and for how long.
 
+/// How many committed blocks stay in memory, for leaders from whom liars have kept them.
+pub const REMEMBERED_BLOCKS: usize = blocks_in(1_600) as usize;
+// With a third lying, eight blocks in a row are by liars less than once in 10,000 views.
+const _: () = assert!(REMEMBERED_BLOCKS >= 8);
 /// Votes are kept for this many views after their QC, to catch a second one. A later one can do no harm.
 pub const RECENT_VIEWS: u64 = blocks_in(800);
 /// How many views' worth of votes and of timeouts each validator may have on file. An honest one needs
@@ -51,7 +50,7 @@ pub const RECENT_HEIGHTS: u64 = blocks_in(800);
 pub const EXECUTION_SPREAD: usize = blocks_in(51_200) as usize;
 /// A lane is trusted with what it had in so many blocks, which is as far back as every validator
 /// remembers. A leader finds one or two blocks' worth waiting, so a lane can treble before it has to wait.
-pub const TRUST_BLOCKS: usize = ABSENT_AFTER_BLOCKS - 1;
+pub const TRUST_BLOCKS: usize = REMEMBERED_BLOCKS - 1;
 /// In blocks. Clearing walks every lane and every open block, so it is not done at each commit. An author
 /// that lost its disk may wait this long behind its own dead fork.
 pub const CLEAR_LANES_EVERY: u64 = blocks_in(3_200);

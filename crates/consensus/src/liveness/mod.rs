@@ -1,5 +1,6 @@
 //! What keeps the chain growing: who leads, how long a leader is waited for, and what time it is.
 
+pub(crate) mod attendance;
 pub(crate) mod clock;
 pub(crate) mod pacemaker;
 pub(crate) mod peers;

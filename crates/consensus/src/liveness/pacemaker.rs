@@ -46,10 +46,9 @@ struct Turn {
     view: View,
     entered_ms: u64,
     entered_by_qc: bool,
-    /// The highest QC that we have passed on in this view.
-    passed_on: Option<View>,
-    /// The highest QC whose block we have seen to it that the leader has, and when. Timers run from then.
-    started: Option<(View, u64)>,
+    /// The highest QC that we have passed on in this view, and who was leading then.
+    passed_on: Option<(View, Option<ValidatorId>)>,
+    timers: Option<Timers>,
     /// Whether a new block has come, for whichever view.
     saw_proposal: bool,
     /// The block that gets our vote as soon as we have its batches.
@@ -59,11 +58,22 @@ struct Turn {
     stirred_ms: u64,
 }
 
+/// They run once we have seen to it that the leader has the block of our highest QC.
+#[derive(Clone, Copy)]
+struct Timers {
+    high_qc: View,
+    leader: ValidatorId,
+    /// The limit on the view runs from here, whoever leads it.
+    started_ms: u64,
+    /// The wait for a proposal runs from here, which is later if a deputy has taken over.
+    called_ms: u64,
+}
+
 /// What the rest of the core knows of the current view.
 pub(crate) struct Outlook<'a> {
     /// Rule 6 keeps us out of it.
     pub is_forgotten: bool,
-    /// More than f have timed out in it, or would with those who are silent, or its leader has after proposing.
+    /// More than f have timed out in it, or no block can get a quorum, or its leader has after proposing.
     pub is_given_up: bool,
     /// It is our own, a quorum has voted or timed out in it, and too few of them have voted.
     pub is_short_of_votes: bool,
@@ -76,8 +86,9 @@ pub(crate) struct Outlook<'a> {
 /// What the view's leader has done so far.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Leader {
-    Silent,
     Awaited,
+    /// It may have died before it could propose. Soon it will be heard, or a deputy will lead.
+    Fading,
     HasProposed,
     /// It has timed out without a proposal, as rule 6 makes it after a start.
     HasGivenUp,
@@ -109,18 +120,40 @@ impl Pacemaker {
         true
     }
 
-    /// Returns whether this QC is yet to be passed on in this view.
-    pub(crate) fn pass_on(&mut self, high_qc: View) -> bool {
-        self.turn.passed_on.replace(high_qc) != Some(high_qc)
+    /// Returns whether this QC is yet to be passed on in this view, or to a deputy that has taken over.
+    pub(crate) fn pass_on(&mut self, high_qc: View, leader: Option<ValidatorId>) -> bool {
+        let Some((last_qc, last_leader)) = self.turn.passed_on.replace((high_qc, leader)) else {
+            return true;
+        };
+        last_qc != high_qc
+            || last_leader.is_some() && last_leader != leader && self.turn.chosen.is_none()
     }
 
-    /// Starts the timers, or starts them again for a higher QC. Returns whether it did.
-    pub(crate) fn start(&mut self, high_qc: View, now_ms: u64) -> bool {
-        if self.turn.started.is_some_and(|(qc, _)| qc == high_qc) {
-            return false;
+    /// Starts the timers. A higher QC starts them again, unless the leader `has_led` and so needs no time
+    /// for it. A deputy gets time to propose, but no longer a view. Returns whether anything was new.
+    pub(crate) fn start(
+        &mut self,
+        high_qc: View,
+        leader: ValidatorId,
+        has_led: bool,
+        now_ms: u64,
+    ) -> bool {
+        let fresh = Timers { high_qc, leader, started_ms: now_ms, called_ms: now_ms };
+        let Some(last) = self.turn.timers.replace(fresh) else { return true };
+        let is_higher = last.high_qc != high_qc;
+        let takes_over = last.leader != leader && self.turn.chosen.is_none();
+        if !is_higher || has_led {
+            let called_ms = if takes_over { now_ms } else { last.called_ms };
+            self.turn.timers = Some(Timers { started_ms: last.started_ms, called_ms, ..fresh });
         }
-        self.turn.started = Some((high_qc, now_ms));
-        true
+        is_higher || takes_over
+    }
+
+    /// Whether a leader that was last heard then has not shown that it lived to be called, and is not
+    /// quiet yet either.
+    pub(crate) fn may_have_died(&self, heard_ms: u64, now_ms: u64) -> bool {
+        self.turn.timers.is_some_and(|timers| heard_ms < timers.called_ms + self.delay_ms())
+            && now_ms < heard_ms + self.quiet_ms()
     }
 
     pub(crate) fn saw_proposal(&mut self) {
@@ -157,21 +190,22 @@ impl Pacemaker {
             return Some((0, TimeoutReason::Joined));
         }
         // While we lack the chain, whatever is missing is no fault of the leader's.
-        let (leader, (_, mut started_ms)) = outlook.leader.zip(self.turn.started)?;
+        let (leader, Timers { started_ms, called_ms, .. }) =
+            outlook.leader.zip(self.turn.timers)?;
         if leader == Leader::Suspect {
             return Some((0, TimeoutReason::LeaderSuspect));
         }
         // Each honest voter answers our block with its vote, or with a request for batches and then its vote.
         let answered_ms =
             self.turn.voted_ms.filter(|_| outlook.is_short_of_votes).map(|voted_ms| {
-                let asked_ms = voted_ms.max(started_ms) + self.grace_ms();
+                let asked_ms = voted_ms.max(called_ms) + self.grace_ms();
                 asked_ms.max(self.turn.stirred_ms) + self.round_trip_ms() + LEADER_PAUSE_MS
             });
         // After a TC, a leader may wait for a round trip before it replaces its early block.
-        if leader == Leader::HasProposed && !self.turn.entered_by_qc {
-            started_ms += self.round_trip_ms();
-        }
-        let limit_ms = started_ms + self.timeout_ms();
+        let may_replace = leader == Leader::HasProposed && !self.turn.entered_by_qc;
+        let extra_ms = if may_replace { self.round_trip_ms() } else { 0 };
+        let limit_ms = started_ms + extra_ms + self.timeout_ms();
+        let proposed_ms = called_ms + extra_ms + self.round_trip_ms() + LEADER_PAUSE_MS;
         if self.turn.voted_ms.is_some() {
             return Some((limit_ms.min(answered_ms.unwrap_or(limit_ms)), TimeoutReason::NoQuorum));
         }
@@ -180,9 +214,9 @@ impl Pacemaker {
                 (assembly.due_ms.min(limit_ms), TimeoutReason::MissingBatches)
             }
             Some(Payload::Invalid) => (0, TimeoutReason::InvalidBatches),
-            _ if leader == Leader::Silent => (0, TimeoutReason::LeaderSilent),
+            _ if leader == Leader::Fading => (limit_ms, TimeoutReason::NoProposal),
             _ if leader == Leader::HasGivenUp => (0, TimeoutReason::NoProposal),
-            _ => (started_ms + self.round_trip_ms() + LEADER_PAUSE_MS, TimeoutReason::NoProposal),
+            _ => (proposed_ms.min(limit_ms), TimeoutReason::NoProposal),
         })
     }
 
@@ -249,13 +283,23 @@ impl Pacemaker {
         LEADER_PAUSE_MS + 2 * self.round_trip_ms() + self.grace_ms() + self.delay_ms()
     }
 
-    /// Longer than a healthy view, so that nothing is sent twice in one. Others rely on it to tell
-    /// that we are alive, so it does not grow with our own Δ.
+    /// A validator sends something to all at least this often. Others rely on it, so it does not grow
+    /// with our own Δ.
+    pub(crate) fn beat_ms(&self) -> u64 {
+        self.configured_delay_ms.div_ceil(2)
+    }
+
+    /// A beat, its way here, and a quarter of Δ to spare.
+    pub(crate) fn quiet_ms(&self) -> u64 {
+        self.beat_ms() + self.delay_ms() * 5 / 4
+    }
+
+    /// Longer than a healthy view, so that nothing is sent twice in one.
     pub(crate) fn resend_ms(&self) -> u64 {
         self.configured_delay_ms * 3 / 2
     }
 
-    /// An honest validator is heard from at least this often.
+    /// Even an observer, which sends no beats, is heard from this often.
     pub(crate) fn silence_ms(&self) -> u64 {
         self.resend_ms() + self.delay_ms() * 3 / 2
     }

@@ -67,6 +67,14 @@ impl Outbox {
         self.send(self.others.clone(), urgency, message);
     }
 
+    /// The urgency of each message that is about to go to everybody.
+    pub(crate) fn broadcasts(&self) -> impl Iterator<Item = Urgency> {
+        self.actions.iter().filter_map(|action| match action {
+            Action::Send { to, urgency, .. } if *to == self.others => Some(*urgency),
+            _ => None,
+        })
+    }
+
     /// Holds the message until every record appended before the next [`Self::take`] is synced.
     pub(crate) fn hold(&mut self, message: Message) {
         self.held.push_back((SyncId(self.requested.0 + 1), message));

@@ -46,15 +46,16 @@ impl Consensus {
         if self.peers[peer].misbehaviour(self.now.ms).is_none() {
             self.peers[peer].set_misbehaviour(Some(reason), self.now.ms);
             self.notify(Notice::Misbehaved { peer, reason });
+            self.find_leaders();
         }
         self.votes.expel(peer);
         self.timeouts.expel(peer);
         self.certifier.endorsements.expel(peer);
     }
 
-    /// Such a leader would only drag its turn out. Without our vote the turn fails, and it is benched.
-    pub(super) fn forfeits_turn(&self, leader: ValidatorId) -> bool {
-        self.is_suspect(leader) || self.peers[leader].owes_turn
+    /// Such a leader would only drag the view out. Without our vote it fails, and `scheduled` is benched.
+    pub(super) fn is_forfeited(&self, scheduled: ValidatorId, leader: ValidatorId) -> bool {
+        self.is_suspect(leader) || self.peers[scheduled].owes_turn
     }
 
     /// Keeps a suspect's latest vote, timeout or endorsement, in case it is needed.

@@ -66,21 +66,7 @@ fn a_view_is_left_at_once_when_too_few_can_still_vote_in_it() {
 }
 
 #[test]
-fn a_silent_leader_is_skipped_at_once_while_a_quorum_is_active() {
-    let mut s = Stage::new();
-    let b10 = s.block(&s.tip, 10);
-    s.propose(&b10);
-    wait_without(&mut s, b10.schedule.next[0].0);
-    assert_eq!(s.transcript(), ["vote 10"]);
-    for from in OTHERS.into_iter().filter(|&from| from != b10.schedule.next[0].0) {
-        s.hear(from, s.vote(from, &b10));
-    }
-    assert_eq!(s.timeout_reasons(), [TimeoutReason::LeaderSilent]);
-    assert_eq!(s.transcript(), ["commit 9", "timeout 11 qc 10"]);
-}
-
-#[test]
-fn a_leader_that_has_long_been_over_its_budget_counts_as_silent_but_its_vote_counts() {
+fn a_leader_that_has_long_been_over_its_budget_is_passed_over_but_its_vote_counts() {
     let mut s = Stage::new();
     let b10 = s.block(&s.tip, 10);
     let flooder = b10.schedule.next[0];
@@ -90,12 +76,13 @@ fn a_leader_that_has_long_been_over_its_budget_counts_as_silent_but_its_vote_cou
     let other = OTHERS.into_iter().find(|&id| id != flooder.0 && id != b10.author.0).unwrap();
     s.hear(b10.author.0, s.vote(b10.author.0, &s.tip));
     [other, flooder.0].into_iter().for_each(|from| s.hear(from, s.vote(from, &b10)));
-    assert_eq!((s.view(), s.timeout_reasons()), (11, vec![TimeoutReason::LeaderSilent]));
+    assert_eq!((s.view(), s.status().scheduled), (11, Some(flooder)));
+    assert_ne!(s.status().leaders[0], flooder);
 }
 
 #[test]
-fn a_leader_that_is_starting_with_us_is_not_taken_for_silent() {
-    for (probes, expected) in [(false, &["timeout 10 qc 7"][..]), (true, &NOTHING)] {
+fn a_leader_that_is_starting_with_us_is_not_passed_over() {
+    for probes in [false, true] {
         let mut s = Stage::starting();
         let leader = s.block(&s.tip, 10).author.0;
         wait_without(&mut s, leader);
@@ -114,18 +101,19 @@ fn a_leader_that_is_starting_with_us_is_not_taken_for_silent() {
             }
         }
         assert_eq!(s.view(), 10);
-        assert_eq!(s.transcript()[2..], *expected);
+        assert_eq!(s.transcript()[2..], NOTHING);
+        assert_eq!(s.status().leaders[0].0 == leader, probes);
     }
 }
 
 #[test]
-fn a_suspect_gets_no_vote_and_no_time_as_leader() {
+fn a_leader_that_turns_suspect_after_its_proposal_gets_no_vote_and_no_time() {
     let mut s = Stage::new();
     let b10 = s.block(&s.tip, 10);
     let b11 = s.block(&b10, 11);
     s.propose(&b10);
-    misbehave(&mut s, b11.author.0);
     s.propose(&b11);
+    misbehave(&mut s, b11.author.0);
     s.certify(&b10);
     assert_eq!(s.timeout_reasons(), [TimeoutReason::LeaderSuspect]);
     assert_eq!(s.transcript(), ["vote 10", "commit 9", "timeout 11 qc 10"]);

@@ -247,3 +247,17 @@ fn a_liar_that_sends_some_of_the_batches_cannot_put_off_the_request_to_the_leade
     s.wait(1);
     assert!(requests(&s).contains(&b10.author.0), "it has asked only {:?}", requests(&s));
 }
+
+/// Otherwise a liar would show the QC that its block needs at the last moment, and get its timers twice.
+#[test]
+fn a_higher_qc_gives_no_more_time_to_a_leader_that_has_proposed_on_it() {
+    let mut s = Stage::new();
+    let b10 = s.block(&s.tip, 10);
+    let b11 = s.block(&b10, 11);
+    s.propose(&b10);
+    s.propose(&b11);
+    s.show(b10.author.0, s.certificates(&s.tip, Some(10)));
+    s.wait(3 * DELAY_MS);
+    s.show(b11.author.0, s.certificates(&b10, None));
+    times_out_after(&mut s, DELAY_MS * 9 / 2 + PAUSE_MS, TimeoutReason::NoQuorum);
+}

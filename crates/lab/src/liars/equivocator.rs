@@ -3,7 +3,7 @@
 use rand::RngExt;
 use tallyrun_consensus::{Message, Proposal};
 use tallyrun_node::Outgoing;
-use tallyrun_protocol::{Block, BlockBody, Digest, Signers, Tip, ValidatorId, leader_election};
+use tallyrun_protocol::{Block, BlockBody, Digest, Tip, ValidatorId, leader_election};
 
 use super::{Lie, Rogue};
 
@@ -87,13 +87,12 @@ fn fork(rogue: &Rogue, meant: &Block) -> Option<BlockBody> {
         rogue.recent_blocks().filter(|old| old.height + 1 < meant.height && old.view < view);
     let parent =
         older.take(3).find(|old| leader_election::leader(committee, old, view) == rogue.me)?;
-    let absent: Signers = rogue.honest.iter().copied().take(committee.max_faulty()).collect();
     Some(BlockBody {
         height: parent.height + 1,
         parent: parent.id(),
         cut: parent.cut.clone(),
         work: parent.work,
-        schedule: leader_election::after(committee, parent, view, &absent),
+        schedule: leader_election::after(committee, parent, view),
         ..(**meant).clone()
     })
 }

@@ -95,7 +95,7 @@ fn empty_child(rogue: &Rogue, parent: &Block, view: View, time: Timestamp) -> Me
         author: rogue.me,
         parent: parent.id(),
         time,
-        schedule: leader_election::after(&rogue.committee, parent, view, &Default::default()),
+        schedule: leader_election::after(&rogue.committee, parent, view),
         ..BlockBody::clone(parent)
     };
     Message::Proposal(rogue.proposal(body, Certificates::default()))

@@ -11,7 +11,7 @@ use tallyrun_consensus::{
 };
 use tallyrun_protocol::{
     Aggregate, Block, BlockBody, Checkpoint, Committee, Digest, Epoch, EpochChange, Height,
-    Identify, Qc, Signers, StateCertificate, Statement, Tip, ValidatorId, bls, leader_election,
+    Identify, Qc, StateCertificate, Statement, Tip, ValidatorId, bls, leader_election,
     validity::opening_block,
 };
 
@@ -83,12 +83,7 @@ impl Keys<'_> {
                 author: leader_election::leader(self.committee, &parent, view),
                 parent: parent.id(),
                 time: parent.time + 1,
-                schedule: leader_election::after(
-                    self.committee,
-                    &parent,
-                    view,
-                    &Signers::default(),
-                ),
+                schedule: leader_election::after(self.committee, &parent, view),
                 ..BlockBody::clone(&parent)
             };
             if !blocks.is_empty() && dice.random_ratio(1, 8) {

@@ -25,8 +25,10 @@ pub(super) struct Stay {
     pub started_ms: Option<u64>,
     /// When the last of them had moved past it.
     pub ended_ms: Option<u64>,
-    /// More than one if they did not agree on which block was being extended.
+    /// Whose turn it was. More than one if they did not agree on which block was being extended.
     pub leaders: BTreeSet<ValidatorId>,
+    /// The first of them to look to a deputy.
+    pub deserter: Option<ValidatorId>,
     pub after_tc: bool,
     /// The highest QCs that they had in it. A second one restarts the timers.
     pub high_qcs: BTreeSet<View>,
@@ -45,8 +47,11 @@ impl Timeline {
         let (view, timeouts) = before.expect("only the honest are followed");
         let stay = self.stay(now_ms, status.view);
         stay.after_tc |= status.timeouts > timeouts;
-        if let Some(&leader) = status.leaders.first() {
+        if let Some(leader) = status.scheduled {
             stay.leaders.insert(leader);
+            if status.leaders.first() != Some(&leader) {
+                stay.deserter.get_or_insert(id);
+            }
             stay.started_ms.get_or_insert(now_ms);
         }
         if status.view > view {

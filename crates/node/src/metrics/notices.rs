@@ -8,10 +8,9 @@ use prometheus_client::{
     registry::Registry,
 };
 use strum::VariantNames;
-use tallyrun_consensus::{Misbehaviour, Notice, TimeoutReason};
+use tallyrun_consensus::{Misbehaviour, Notice, SkipReason, TimeoutReason};
 use tallyrun_protocol::api::ViewGivenUp;
-use tallyrun_protocol::leader_election::SkipReason;
-use tracing::{error, info, warn};
+use tracing::{debug, error, info, warn};
 
 use crate::runtime::clock;
 
@@ -25,6 +24,7 @@ pub(crate) struct Notices {
     misbehaviours: ByReason,
     skipped_leaders: ByReason,
     late_batches: Family<[(&'static str, u16); 1], Counter>,
+    deputy_blocks: Counter,
     clock_jumps: Counter,
     given_up: Arc<Mutex<VecDeque<ViewGivenUp>>>,
 }
@@ -51,6 +51,10 @@ impl Notices {
             Notice::LeaderSkipped { leader, reason } => {
                 let reason = count(&self.skipped_leaders, reason.into());
                 info!(leader = leader.0, reason, "a validator is now passed over as leader");
+            }
+            Notice::DeputyLed { view, leader, deputy } => {
+                self.deputy_blocks.inc();
+                debug!(view = view.0, leader = leader.0, deputy = deputy.0, "a deputy led");
             }
             Notice::LateBatch { lane } => {
                 self.late_batches.get_or_create(&[("lane", lane.0)]).inc();
@@ -89,6 +93,7 @@ impl Notices {
         ] {
             page.register(name, help, family.clone());
         }
+        page.register("deputy_blocks", "Committed blocks by deputies", self.deputy_blocks.clone());
         page.register("late_batches", "Votes held up by a lane", self.late_batches.clone());
         page.register("clock_jumps", "Jumps of the system clock", self.clock_jumps.clone());
     }

@@ -27,7 +27,7 @@ fn recovery_ms(validators: u16) -> Option<u64> {
     cluster.passes = Box::new(move |from, to, message| match message {
         Message::Vote(_) | Message::Endorsement(_) if liars.contains(&to) => false,
         Message::Vote(_) => !liars.contains(&from) || to == 0,
-        Message::Certificates(_) => true,
+        Message::Certificates(_) | Message::Beat { .. } => true,
         _ => !liars.contains(&from),
     });
     let stalled_at = cluster.nodes.values().map(|it| it.core.status().proposed).max().unwrap();
@@ -187,8 +187,9 @@ fn commits_resume_in_time_when_the_quorum_needs_a_validator_that_has_missed_the_
 #[test]
 fn liars_that_answer_no_request_cannot_keep_a_validator_that_the_quorum_needs_behind() {
     let mut cluster = with_a_laggard(Cluster::of(7), 120);
-    cluster.passes =
-        Box::new(|from, _, message| from < 5 || matches!(message, Message::Certificates(_)));
+    cluster.passes = Box::new(|from, _, message| {
+        from < 5 || matches!(message, Message::Certificates(_) | Message::Beat { .. })
+    });
     assert!(return_ms(cluster) <= RECOVERY_MS);
 }
 

@@ -16,11 +16,17 @@ fn timers_are_short_again_once_a_validator_that_could_not_vote_does() {
         // As with a full disk: it takes no frames and signs nothing, but still gives signs of life.
         // The liar only times out.
         let is_said = |from, message: &Message| {
-            from != LIAR || matches!(message, Message::Timeout(_) | Message::Certificates(_))
+            from != LIAR
+                || matches!(
+                    message,
+                    Message::Timeout(_) | Message::Certificates(_) | Message::Beat { .. }
+                )
         };
         let is_heeded = |to, message: &Message| to != LIAR || !matches!(message, Message::Vote(_));
         cluster.passes = Box::new(move |from, to, message| match from {
-            UNABLE => is_heard && matches!(message, Message::Certificates(_)),
+            UNABLE => {
+                is_heard && matches!(message, Message::Certificates(_) | Message::Beat { .. })
+            }
             _ => to != UNABLE && is_said(from, message) && is_heeded(to, message),
         });
         cluster.run(outage_s * 1_000);
@@ -46,9 +52,11 @@ fn recovery_after_brief_returns_ms(returns: usize, is_heard: bool) -> u64 {
     cluster.until(10_000, |cluster| cluster.height(0) >= 5).unwrap();
     let set = |cluster: &mut Cluster, is_back: bool, votes_pass: bool| {
         cluster.passes = Box::new(move |from, to, message| match message {
-            Message::Certificates(_) if from == UNABLE => is_back || is_heard,
+            Message::Certificates(_) | Message::Beat { .. } if from == UNABLE => {
+                is_back || is_heard
+            }
             _ if !is_back && (from == UNABLE || to == UNABLE) => false,
-            Message::Timeout(_) | Message::Certificates(_) => true,
+            Message::Timeout(_) | Message::Certificates(_) | Message::Beat { .. } => true,
             Message::Vote(_) if to == LIAR || !votes_pass => false,
             _ => from != LIAR,
         });

@@ -318,6 +318,7 @@ impl Maker<'_> {
         let software = "0".repeat(self.frame_bytes);
         vec![
             lie("a probe", Message::Probe { nonce: 0 }),
+            lie("a beat that declines every turn", Message::Beat { first_turn: View(u64::MAX) }),
             lie(
                 "a request that is a frame full of ranges",
                 Message::FetchBatches(self.fill(range)),
@@ -375,7 +376,7 @@ impl Maker<'_> {
             author: leader_election::leader(self.committee, parent, view),
             parent: parent.id(),
             time: parent.time + 1,
-            schedule: leader_election::after(self.committee, parent, view, &Default::default()),
+            schedule: leader_election::after(self.committee, parent, view),
             certificate: Some(StateCertificate {
                 checkpoint,
                 quorum: quorum(checkpoint.statement()),

@@ -1,0 +1,59 @@
+//! Who is away: those who have fallen quiet, and those who have declined their turns.
+//!
+//! While messages are timely no honest validator is quiet, and one declines only while it starts.
+
+use tallyrun_protocol::{Committee, ValidatorId, View};
+
+use super::peers::Peers;
+
+pub(crate) struct Attendance {
+    max_faulty: usize,
+    /// By seat. It holds for at most f.
+    is_quiet: Vec<bool>,
+    /// By seat: the highest that its beats have named. So it does not matter in which order they come.
+    first_turns: Vec<View>,
+}
+
+impl Attendance {
+    pub(crate) fn new(committee: &Committee) -> Self {
+        Self {
+            max_faulty: committee.max_faulty(),
+            is_quiet: vec![false; committee.seats()],
+            first_turns: vec![View(0); committee.seats()],
+        }
+    }
+
+    /// Finds those from whom nothing has come for `quiet_ms`. Returns whether they have changed.
+    pub(crate) fn call_roll(&mut self, peers: &Peers, quiet_ms: u64, now_ms: u64) -> bool {
+        let roll = || peers.others().map(|(id, peer)| (id, peer.heard_ms + quiet_ms <= now_ms));
+        // If more than f seem to be away, the fault may as well be ours.
+        let may_add = roll().filter(|&(_, is_overdue)| is_overdue).count() <= self.max_faulty;
+        let mut has_changed = false;
+        for (id, is_overdue) in roll() {
+            let was_quiet = self.is_quiet[id.index()];
+            let is_quiet = is_overdue && (was_quiet || may_add);
+            self.is_quiet[id.index()] = is_quiet;
+            has_changed |= is_quiet != was_quiet;
+        }
+        has_changed
+    }
+
+    pub(crate) fn is_quiet(&self, validator: ValidatorId) -> bool {
+        self.is_quiet[validator.index()]
+    }
+
+    pub(crate) fn first_turn(&self, validator: ValidatorId) -> View {
+        self.first_turns[validator.index()]
+    }
+
+    pub(crate) fn decline_before(&mut self, validator: ValidatorId, first_turn: View) {
+        self.first_turns[validator.index()] = first_turn.max(self.first_turn(validator));
+    }
+
+    /// When more than f start together, none is excused, or the liars alone might be left to lead.
+    pub(crate) fn is_excused(&self, validator: ValidatorId, view: View) -> bool {
+        let declines = |first_turn: &&View| **first_turn > view;
+        self.first_turn(validator) > view
+            && self.first_turns.iter().filter(declines).count() <= self.max_faulty
+    }
+}
