@@ -133,6 +133,14 @@ groups:
           summary: "{{ $value | humanizePercentage }} of the views at {{ $labels.instance }} time out"
           runbook: docs/operating.md#timeouts-skipped-leaders-and-suspects
 
+      - alert: TallyrunSlowLinks
+        expr: tallyrun_delay_seconds > 1.25 * tallyrun_max_delay_seconds
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Messages at {{ $labels.instance }} take {{ $value | humanizeDuration }}, which is more than max_delay_ms"
+          runbook: docs/operating.md#timeouts-skipped-leaders-and-suspects
+
       - alert: TallyrunSuspect
         expr: increase(tallyrun_misbehaviours_total[10m]) > 0
         labels: { severity: warning }

@@ -16,7 +16,7 @@ from run import BUILD, ROOT, check, weakened_copy
 
 VIEWS, PROPOSE, VOTE, CATCH_UP, AVAILABILITY, OWN_LANE, HANDOVER = (
     f"steps/{name}.rs" for name in ("views", "propose", "vote", "catch_up", "availability", "own_lane", "handover"))
-PACEMAKER, PEERS, CLOCK = (f"liveness/{name}.rs" for name in ("pacemaker", "peers", "clock"))
+PACEMAKER, PEERS, CLOCK, DELAY = (f"liveness/{name}.rs" for name in ("pacemaker", "peers", "clock", "delay"))
 DEPUTIES, ATTENDANCE = "steps/deputies.rs", "liveness/attendance.rs"
 ELECTION = "../../protocol/src/leader_election.rs"
 
@@ -84,9 +84,9 @@ RULES = {
     "non-answerers go last": (PEERS, "for &id in &line {", "SAME if WEAK { break; }"),
     "lapses go behind the busy": (PEERS, "peer.has_failed(now_ms)", "SAME && !WEAK"),
     "count a suspect's signatures": ("steps/suspects.rs", "&& self.needs_suspects()", "SAME && !WEAK"),
-    "delay follows the last eight rounds": (PACEMAKER, "self.rounds_ms.into_iter().min()", "SAME.filter(|_| !WEAK)"),
-    "delay grows with failed views": (PACEMAKER, "!entered_by_qc && self.turn.saw_proposal", "SAME && !WEAK"),
-    "a return resets the delay": (PACEMAKER, "if self.delay_ms() > self.configured_delay_ms", "SAME && !WEAK"),
+    "delay follows the round trips": (DELAY, "self.round_trip_ms.saturating_mul(11)", "SAME * u64::from(!WEAK)"),
+    "delay follows the syncs": (DELAY, "self.syncs_ms[0].min(self.syncs_ms[1])", "SAME * u64::from(!WEAK)"),
+    "failed views put the delay in question": (PACEMAKER, "!entered_by_qc && self.turn.saw_proposal", "SAME && !WEAK"),
     "let an epoch's first leader in": (HANDOVER, "self.leaders.first().copied()", "SAME.filter(|_| !WEAK)"),
     "keep envelopes while without a vote": ("replica.rs", "self.core.status().answer_from.is_some()",
                                             "SAME && (!WEAK || self.epochs().latest().is_validator(me))"),

@@ -2,5 +2,6 @@
 
 pub(crate) mod attendance;
 pub(crate) mod clock;
+pub(crate) mod delay;
 pub(crate) mod pacemaker;
 pub(crate) mod peers;

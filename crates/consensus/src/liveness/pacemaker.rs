@@ -2,19 +2,13 @@
 //! is expected to take, and is just long enough that an honest leader's turn cannot be made to fail.
 //! `docs/protocol.md` derives them.
 
-use std::collections::BTreeMap;
-
 use tallyrun_protocol::{Digest, ValidatorId, View, timing::LEADER_PAUSE_MS};
 
+use super::delay::Delay;
 use crate::{TimeoutReason, safety::block_tree::Payload};
 
-/// Δ is never less than the shortest of this many rounds of votes. Liars can drag out their own
-/// views, but seldom all of these.
+/// A usual round of votes is the median of this many.
 const ROUNDS: usize = 8;
-/// Liars and lost messages explain this many failed views in a row better than slowness does.
-const FREE_FAILURES: u64 = 3;
-/// No route on Earth is nearly this slow, and after a longer Δ a network would seem dead for minutes.
-const MAX_DELAY_MS: u64 = 15_000;
 
 #[derive(Default)]
 pub(crate) struct Pacemaker {
@@ -23,21 +17,9 @@ pub(crate) struct Pacemaker {
     timed_out: Option<View>,
     /// When we last sent the others a vote, a timeout or our certificates.
     spoke_ms: u64,
-    configured_delay_ms: u64,
+    pub delay: Delay,
     /// The last times from our vote to the QC.
     rounds_ms: [u64; ROUNDS],
-    /// Views since the last commit that timed out although proposals were coming, which suggests
-    /// that Δ is too short. An outage brings none, and so leaves the timers alone.
-    fruitless: u64,
-    /// How often each validator's return has shortened the timers since the last commit.
-    returned: BTreeMap<(ValidatorId, Return), u32>,
-}
-
-/// A validator can be heard long before it can vote, as when its disk is full.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Return {
-    IsHeard,
-    Signs,
 }
 
 /// How far the current view has got.
@@ -98,12 +80,13 @@ pub(crate) enum Leader {
 impl Pacemaker {
     pub(crate) fn new(view: View, configured_delay_ms: u64, now_ms: u64) -> Self {
         let turn = Turn { view, entered_ms: now_ms, ..Turn::default() };
-        Self { turn, spoke_ms: now_ms, configured_delay_ms, ..Self::default() }
+        Self { turn, spoke_ms: now_ms, delay: Delay::new(configured_delay_ms), ..Self::default() }
     }
 
     /// The network is as slow in a new epoch as it was in the last.
     pub(crate) fn follow(&mut self, last: &Self) {
         self.rounds_ms = last.rounds_ms;
+        self.delay = last.delay;
     }
 
     /// Returns whether the view is a new one.
@@ -115,7 +98,9 @@ impl Pacemaker {
             self.rounds_ms.rotate_left(1);
             self.rounds_ms[ROUNDS - 1] = now_ms - voted_ms;
         }
-        self.fruitless += u64::from(!entered_by_qc && self.turn.saw_proposal);
+        if !entered_by_qc && self.turn.saw_proposal {
+            self.delay.saw_fruitless_view();
+        }
         self.turn = Turn { view, entered_ms: now_ms, entered_by_qc, ..Turn::default() };
         true
     }
@@ -241,21 +226,6 @@ impl Pacemaker {
         self.spoke_ms
     }
 
-    pub(crate) fn saw_commit(&mut self) {
-        (self.fruitless, self.returned) = (0, BTreeMap::new());
-    }
-
-    /// While an honest validator is away, liars can drag out or fail every view, as a slow network would.
-    /// So its return shortens the timers again. Liars must not keep them short, so each further return of one
-    /// validator counts only once they have grown to twice what its last return needed.
-    pub(crate) fn saw_return(&mut self, validator: ValidatorId, how: Return) {
-        let earlier = self.returned.get(&(validator, how)).copied().unwrap_or(0);
-        if self.delay_ms() > self.configured_delay_ms << earlier {
-            self.returned.insert((validator, how), earlier + 1);
-            (self.fruitless, self.rounds_ms) = (0, [0; ROUNDS]);
-        }
-    }
-
     /// The median time from our vote to the QC.
     pub(crate) fn round_ms(&self) -> u64 {
         *self.rounds_ms.clone().select_nth_unstable(ROUNDS / 2).1
@@ -263,9 +233,7 @@ impl Pacemaker {
 
     /// Δ: as configured, or longer while the network is evidently slower.
     pub(crate) fn delay_ms(&self) -> u64 {
-        let least = self.rounds_ms.into_iter().min().unwrap_or(0).max(self.configured_delay_ms);
-        let stretch = self.fruitless.saturating_sub(FREE_FAILURES).saturating_pow(2);
-        (least + least.saturating_mul(stretch) / 32).min(MAX_DELAY_MS)
+        self.delay.ms()
     }
 
     pub(crate) fn round_trip_ms(&self) -> u64 {
@@ -286,7 +254,7 @@ impl Pacemaker {
     /// A validator sends something to all at least this often. Others rely on it, so it does not grow
     /// with our own Δ.
     pub(crate) fn beat_ms(&self) -> u64 {
-        self.configured_delay_ms.div_ceil(2)
+        self.delay.configured_ms().div_ceil(2)
     }
 
     /// A beat, its way here, and a quarter of Δ to spare.
@@ -296,29 +264,11 @@ impl Pacemaker {
 
     /// Longer than a healthy view, so that nothing is sent twice in one.
     pub(crate) fn resend_ms(&self) -> u64 {
-        self.configured_delay_ms * 3 / 2
+        self.delay.configured_ms() * 3 / 2
     }
 
     /// Even an observer, which sends no beats, is heard from this often.
     pub(crate) fn silence_ms(&self) -> u64 {
         self.resend_ms() + self.delay_ms() * 3 / 2
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_liar_that_keeps_returning_cannot_keep_the_timers_short() {
-        let (mut pacemaker, mut shortened) = (Pacemaker::new(View(0), 250, 0), 0);
-        for view in (1..1_000).map(View) {
-            pacemaker.saw_proposal();
-            pacemaker.enter(view, false, 0);
-            let before_ms = pacemaker.delay_ms();
-            pacemaker.saw_return(ValidatorId(3), Return::Signs);
-            shortened += u32::from(pacemaker.delay_ms() < before_ms);
-        }
-        assert_eq!((shortened, pacemaker.delay_ms()), (6, MAX_DELAY_MS));
     }
 }

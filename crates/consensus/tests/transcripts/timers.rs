@@ -1,6 +1,6 @@
 //! When a view's timers run out, and what is sent again meanwhile.
 
-use tallyrun_consensus::{Action, Event, Message, TimeoutReason};
+use tallyrun_consensus::{Action, Certificates, Event, Message, TimeoutReason};
 use tallyrun_protocol::{Block, Tip, Urgency, ValidatorId};
 
 use crate::{
@@ -61,20 +61,37 @@ fn a_leader_is_not_taken_for_silent_while_we_hear_no_quorum() {
     times_out_after(&mut s, 2 * DELAY_MS + PAUSE_MS, TimeoutReason::NoProposal);
 }
 
-/// The network is slower than its operators have said. Liars can drag out their own views too, but one
-/// quick round shows that the network can do better.
+/// The network is slower than its operators have said. Liars can seem as far away as they like, but count
+/// only while the quorum needs them.
 #[test]
-fn the_timers_follow_the_quickest_of_the_last_eight_rounds() {
+fn the_timers_follow_the_round_trip_to_the_validator_that_completes_a_quorum() {
     let mut s = Stage::new();
-    let mut delay_after = |round_ms| {
+    s.handle(Event::RoundTrips(vec![0, 100, 400, 20_000]));
+    assert_eq!(s.status().delay_ms, DELAY_MS);
+    s.handle(Event::RoundTrips(vec![0, 100, 800, 20_000]));
+    assert_eq!(s.status().delay_ms, 440);
+    for _ in 0..10 {
+        s.wait(DELAY_MS);
+        [2, 3].into_iter().for_each(|from| s.show(from, Certificates::default()));
+    }
+    assert_eq!(s.status().delay_ms, 11_000);
+    s.show(1, Certificates::default());
+    assert_eq!(s.status().delay_ms, 440);
+}
+
+#[test]
+fn the_timers_allow_for_a_disk_that_stays_slow_but_not_for_one_slow_sync() {
+    let mut s = Stage::new();
+    s.slow_disk = true;
+    let mut delay_after = |sync_ms| {
         s.tip = s.block(&s.tip, s.view());
         s.propose(&s.tip.clone());
-        s.wait(round_ms);
+        s.wait(sync_ms);
+        s.finish_syncs();
         s.certify(&s.tip.clone());
         s.status().delay_ms
     };
-    let delays = [400, 400, 400, 400, 400, 400, 400, 400, 100].map(&mut delay_after);
-    assert_eq!(delays[6..], [DELAY_MS, 400, DELAY_MS]);
+    assert_eq!([900, 400, 5].map(&mut delay_after), [DELAY_MS, 400, DELAY_MS]);
 }
 
 /// While a third are down, every signature is needed. One that a broken link has lost would stall the chain for good.

@@ -1,6 +1,6 @@
 //! An outage does not lengthen the timers that follow it.
 
-use tallyrun_consensus::Message;
+use tallyrun_consensus::{Event, Message};
 
 use crate::{RECOVERY_MS, cluster::Cluster};
 
@@ -50,6 +50,12 @@ fn recovery_after_brief_returns_ms(returns: usize, is_heard: bool) -> u64 {
     let mut cluster = Cluster::of(4);
     cluster.start(0..4);
     cluster.until(10_000, |cluster| cluster.height(0) >= 5).unwrap();
+    // The liar also answers as slowly as makes the timers longest.
+    for id in 0..LIAR {
+        let round_trip_ms =
+            |peer| if peer == LIAR { 60_000 } else { 2 * (cluster.delay_ms)(id, peer) };
+        cluster.give(id, Event::RoundTrips((0..4).map(round_trip_ms).collect()));
+    }
     let set = |cluster: &mut Cluster, is_back: bool, votes_pass: bool| {
         cluster.passes = Box::new(move |from, to, message| match message {
             Message::Certificates(_) | Message::Beat { .. } if from == UNABLE => {
@@ -65,6 +71,8 @@ fn recovery_after_brief_returns_ms(returns: usize, is_heard: bool) -> u64 {
     for nth in 0..=returns {
         set(&mut cluster, false, true);
         cluster.until(10_000_000, |cluster| status(cluster).delay_ms >= 15_000).unwrap();
+        let failed = status(&cluster).timeouts;
+        cluster.until(10_000_000, |cluster| status(cluster).timeouts >= failed + 16).unwrap();
         for is_liars_turn in [false, true] {
             let holds = |it: &Cluster| (status(it).leaders[0].0 == LIAR) == is_liars_turn;
             cluster.until(10_000_000, holds).unwrap();
@@ -89,8 +97,21 @@ fn timers_are_short_again_although_the_validator_had_been_back_for_a_moment_befo
 }
 
 #[test]
-#[should_panic(expected = "known issue C35")]
 fn timers_are_short_again_however_often_the_validator_had_been_back_for_a_moment() {
     let took_ms = recovery_after_brief_returns_ms(8, true);
-    assert!(took_ms <= RECOVERY_MS, "known issue C35: {took_ms} ms");
+    assert!(took_ms <= RECOVERY_MS, "{took_ms} ms");
+}
+
+/// As when every message waits for a thread that gets too little of a core. The links see nothing of that.
+#[test]
+fn timers_grow_to_a_delay_that_the_links_do_not_see_and_shrink_with_it() {
+    let mut cluster = Cluster::of(7);
+    cluster.start(0..7);
+    cluster.until(10_000, |cluster| cluster.height(0) >= 5).unwrap();
+    let quick = std::mem::replace(&mut cluster.delay_ms, Box::new(|_, _| 2_000));
+    let before = cluster.height(0);
+    assert!(cluster.until(120_000, |cluster| cluster.height(0) > before + 20).is_some());
+    cluster.delay_ms = quick;
+    cluster.run(RECOVERY_MS);
+    assert!(cluster.nodes.values().all(|node| node.core.status().delay_ms == 240));
 }
