@@ -2,12 +2,12 @@
 
 use std::sync::{
     Arc,
-    atomic::{AtomicU64, Ordering::Relaxed},
+    atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
 };
 
 use rand::{RngExt, seq::IteratorRandom};
 use tallyrun_protocol::{
-    Block, Checkpoint, Committee, Digest, Epoch, EpochRecord, Identify, Seat, SeatStatus,
+    Block, Checkpoint, Committee, Digest, Epoch, EpochRecord, Height, Identify, Seat, SeatStatus,
     Timestamp, ValidatorId, ValidatorKeys,
 };
 
@@ -34,19 +34,34 @@ struct Term {
     committee: Arc<Committee>,
     /// The block time from which it is ending.
     due: Timestamp,
-    /// A later such time, if the governors have had to wait for a newcomer. They may still be waiting.
+    /// No lower height is ending, if the governors have had to wait for a newcomer. They may still be waiting.
+    /// It is no time, since a block that was executed and then abandoned may be dated an hour ahead.
     put_off: AtomicU64,
-    /// The latest time of any of its blocks that has been executed. What came of those cannot change.
+    /// The greatest height of any of its blocks that has been executed. What came of those cannot change.
     executed: AtomicU64,
+    /// Whether one of those was ending.
+    is_decided: AtomicBool,
 }
 
 impl Term {
     fn new(committee: Arc<Committee>, due: Timestamp) -> Self {
-        Self { committee, due, put_off: 0.into(), executed: 0.into() }
+        Self { committee, due, put_off: 0.into(), executed: 0.into(), is_decided: false.into() }
     }
 
-    fn is_ending_at(&self, time: u64) -> bool {
-        time >= self.due.0.max(self.put_off.load(Relaxed))
+    /// Returns whether the block is ending.
+    fn execute(&self, height: Height, time: Timestamp) -> bool {
+        let is_ending = time >= self.due && height.0 >= self.put_off.load(Relaxed);
+        self.executed.fetch_max(height.0, Relaxed);
+        self.is_decided.fetch_or(is_ending, Relaxed);
+        is_ending
+    }
+
+    fn wait_unless(&self, is_ready: bool) {
+        if !is_ready {
+            self.put_off.store(u64::MAX, Relaxed);
+        } else if self.put_off.load(Relaxed) == u64::MAX {
+            self.put_off.store(self.executed.load(Relaxed) + 1, Relaxed);
+        }
     }
 }
 
@@ -138,18 +153,14 @@ impl Succession {
     /// Whether it is too late to put this epoch off.
     pub(super) fn is_decided(&self, epoch: Epoch) -> bool {
         let before = epoch.0.checked_sub(1).map(|before| &self.terms[before as usize]);
-        before.is_none_or(|term| term.is_ending_at(term.executed.load(Relaxed)))
+        before.is_none_or(|term| term.is_decided.load(Relaxed))
     }
 
     /// As the runbook asks, the governors decide on no epoch before its validators are ready for it.
     pub(super) fn wait_until(&self, is_ready: impl Fn(&Committee) -> bool) {
         for (term, next) in self.terms.iter().zip(self.committees().skip(1)) {
-            if self.is_decided(next.epoch()) {
-                continue;
-            } else if !is_ready(next) {
-                term.put_off.store(u64::MAX, Relaxed);
-            } else if term.put_off.load(Relaxed) == u64::MAX {
-                term.put_off.store(term.executed.load(Relaxed) + 1, Relaxed);
+            if !self.is_decided(next.epoch()) {
+                term.wait_unless(is_ready(next));
             }
         }
     }
@@ -177,7 +188,6 @@ impl Succession {
     /// What executing the block comes to. The roots stand in for a ledger's.
     pub(super) fn checkpoint(&self, block: &Block, parent: &Checkpoint) -> Checkpoint {
         let (previous, term) = (parent.id(), &self.terms[block.epoch.0 as usize]);
-        term.executed.fetch_max(block.time.0, Relaxed);
         Checkpoint {
             height: block.height,
             block: block.id(),
@@ -189,7 +199,7 @@ impl Succession {
             skip: Digest::ZERO,
             epoch: block.epoch,
             opened_by: parent.next_opened_by(),
-            ending: term.is_ending_at(block.time.0),
+            ending: term.execute(block.height, block.time),
             next_epoch: block
                 .is_closing()
                 .then(|| self.committee(block.epoch + 1).record().identify()),
@@ -240,4 +250,22 @@ fn admit(record: &mut EpochRecord, keys: &ValidatorKeys) {
     let (identity_key, voting_key) = (keys.identity.public(), keys.voting.public());
     let (name, status) = (format!("newcomer-{}", record.seats.len()), SeatStatus::Observing);
     record.seats.push(Seat { name, identity_key, voting_key, address: None, status });
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyrun_protocol::development;
+
+    use super::*;
+
+    #[test]
+    fn an_abandoned_block_from_the_future_does_not_put_a_change_off() {
+        let committee = Committee::new(&development::genesis(1, 0, Timestamp(0))).unwrap();
+        let term = Term::new(committee.into(), Timestamp(1_000));
+        term.wait_unless(false);
+        assert!(!term.execute(Height(5), Timestamp(52_000)));
+        term.wait_unless(true);
+        assert!(!term.execute(Height(5), Timestamp(52_000)), "what came of a block has changed");
+        assert!(term.execute(Height(6), Timestamp(2_200)));
+    }
 }
