@@ -57,6 +57,19 @@ tests:
         exp_samples:
           - { labels: '{alertname="TallyrunNoValidatorToSpare", instance="a"}', value: 1 }
 
+  - name: slow links are told from those that only just exceed the setting
+    interval: 1m
+    input_series:
+      - { series: 'tallyrun_delay_seconds{instance="a"}', values: 0.4+0x20 }
+      - { series: 'tallyrun_max_delay_seconds{instance="a"}', values: 0.24+0x20 }
+      - { series: 'tallyrun_delay_seconds{instance="b"}', values: 0.25+0x20 }
+      - { series: 'tallyrun_max_delay_seconds{instance="b"}', values: 0.24+0x20 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - { labels: '{alertname="TallyrunSlowLinks", instance="a"}', value: 1 }
+
   - name: one misbehaviour raises an alert with its reason
     interval: 5s
     input_series:

@@ -179,7 +179,7 @@ The table has the worst first. The number in an id only counts, and its letter s
 | [K15](k15-false-end.md) | A client that was shown a false end first made no progress until it was restarted | fixed |
 | [K16](k16-early-protocol.md) | A flood could keep a validator from an epoch's proof, and a protocol that was raised early let liars stop the chain | fixed |
 | [C10](c10-long-timers.md) | After a validator that could not vote returned, the next commit could take a minute | fixed |
-| [C35](c35-brief-returns.md) | A validator that had been back for a moment no longer shortened the timers when it came back for good | **open, in part** |
+| [C35](c35-brief-returns.md) | A validator that had been back for a moment no longer shortened the timers when it came back for good | fixed |
 | [K6 = O10](k6-laggard.md) | Commits resume late if the quorum needs a validator that is far behind | **open, in part** |
 | [C46](c46-restart-while-catching-up.md) | A validator that restarted while catching up asked for the batches of all its blocks at once | fixed |
 | [C21](c21-hundred-recover-late.md) | A hundred validators on one machine take over 5 s to recover from a restart of all, a partition or a pause | **open, in part** |

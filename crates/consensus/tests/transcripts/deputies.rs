@@ -171,8 +171,8 @@ fn a_deputy_gets_a_round_trip_to_propose_and_the_view_no_longer_a_limit() {
         wait_without(&mut s, QUIET_MS - 1, &[leader.author]);
         assert_eq!(s.transcript(), NOTHING);
         s.wait(1);
-        let shown = Message::Certificates(s.certificates(&s.tip, None));
-        assert!(s.sent().any(|(to, sent)| to.contains(&deputy.author) && *sent == shown));
+        let is_shown = |sent: &Message| matches!(sent, Message::Certificates(_));
+        assert!(s.sent().any(|(to, sent)| to.contains(&deputy.author) && is_shown(sent)));
         if proposes {
             s.propose(&deputy);
         }

@@ -202,6 +202,7 @@ fn leaders_depend_on_neither_settings_nor_restarts_nor_snapshots() {
 fn timers_that_grew_while_a_validator_was_away_are_short_again_when_it_returns() {
     let mut s = Stage::new();
     let before_ms = s.status().timeout_ms;
+    s.handle(Event::RoundTrips(vec![0, 100, 20_000, 100]));
     for view in 10..30 {
         let block = altered(&s.block(&s.tip, view), |block| block.time = block.time + view);
         s.hear(1, s.proposal(&block, Certificates::default()));
@@ -212,7 +213,7 @@ fn timers_that_grew_while_a_validator_was_away_are_short_again_when_it_returns()
     }
     assert!(s.status().timeout_ms > 2 * before_ms);
     s.hear(3, Message::Probe { nonce: 1 });
-    assert_eq!(s.status().timeout_ms, before_ms);
+    assert_eq!(s.status().delay_ms, DELAY_MS * 3 / 2);
 }
 
 /// polygon-edge#261.
@@ -231,7 +232,7 @@ fn an_outage_of_an_hour_leaves_the_timers_short() {
 
 /// The other half of that: timers must grow when messages really are slow.
 #[test]
-fn proposals_that_keep_coming_too_late_lengthen_the_timers_until_a_commit() {
+fn proposals_that_keep_coming_too_late_lengthen_the_timers_while_answers_are_slow() {
     let mut s = Stage::new();
     let short = s.status().timeout_ms;
     for view in 10..20 {
@@ -239,13 +240,25 @@ fn proposals_that_keep_coming_too_late_lengthen_the_timers_until_a_commit() {
         s.propose(&s.block(&s.tip, view));
         s.show(1, s.certificates(&s.tip, Some(view)));
     }
+    answer_next_probe(&mut s, 1_000);
     assert!(s.status().timeout_ms >= 2 * short);
     let b20 = s.block(&s.tip, 20);
     let b21 = s.block(&b20, 21);
     s.propose(&b20);
     s.propose(&b21);
     s.certify(&b21);
+    answer_next_probe(&mut s, 100);
     assert!(s.status().timeout_ms <= short);
+}
+
+fn answer_next_probe(s: &mut Stage, round_trip_ms: u64) {
+    s.transcript();
+    while !s.sent().any(|(_, sent)| matches!(sent, Message::Probe { .. })) {
+        s.wait(1);
+    }
+    let reply = Message::ProbeReply { nonce: s.now.ms, certificates: Certificates::default() };
+    s.wait(round_trip_ms);
+    s.handle_all([1, 2, 3].map(|from| Stage::message(from, reply.clone())));
 }
 
 /// asonnino/hotstuff#70.

@@ -70,9 +70,9 @@ fn recovery_after_brief_returns_ms(returns: usize, is_heard: bool) -> u64 {
     let status = |cluster: &Cluster| cluster.nodes[&0].core.status();
     for nth in 0..=returns {
         set(&mut cluster, false, true);
-        cluster.until(10_000_000, |cluster| status(cluster).delay_ms >= 15_000).unwrap();
-        let failed = status(&cluster).timeouts;
-        cluster.until(10_000_000, |cluster| status(cluster).timeouts >= failed + 16).unwrap();
+        // That is as long as they can get.
+        let longest_ms = if is_heard { 360 } else { 15_000 };
+        cluster.until(1_000_000, |cluster| status(cluster).delay_ms >= longest_ms).unwrap();
         for is_liars_turn in [false, true] {
             let holds = |it: &Cluster| (status(it).leaders[0].0 == LIAR) == is_liars_turn;
             cluster.until(10_000_000, holds).unwrap();
@@ -98,8 +98,10 @@ fn timers_are_short_again_although_the_validator_had_been_back_for_a_moment_befo
 
 #[test]
 fn timers_are_short_again_however_often_the_validator_had_been_back_for_a_moment() {
-    let took_ms = recovery_after_brief_returns_ms(8, true);
-    assert!(took_ms <= RECOVERY_MS, "{took_ms} ms");
+    for is_heard in [false, true] {
+        let took_ms = recovery_after_brief_returns_ms(8, is_heard);
+        assert!(took_ms <= RECOVERY_MS, "{took_ms} ms; heard: {is_heard}");
+    }
 }
 
 /// As when every message waits for a thread that gets too little of a core. The links see nothing of that.
