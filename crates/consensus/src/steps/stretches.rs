@@ -1,4 +1,4 @@
-//! Fetching the batches of many small committed blocks at once, while the others may be waiting for us.
+//! Fetching the batches of many small committed blocks at once.
 //!
 //! A window of 32 blocks takes a round trip however little they hold. So beyond it we ask for a *stretch* of blocks
 //! in one request, whose answer is one message. Each block takes its own batches from that by their ids, as from any
@@ -11,15 +11,17 @@ use tallyrun_protocol::{Block, Digest, Urgency, ValidatorId, timing::FETCH_WINDO
 use super::Consensus;
 use crate::{
     BatchRange, Message,
+    fetching::blocks::pages_at_once,
     liveness::peers::Peer,
     mempool::assembly::Assembly,
     query::{BLOCKS_WANTED, MESSAGE_WORK},
     safety::block_tree::Payload,
 };
 
-/// Batches are fetched no further above the root than so many blocks, and so much work. That is a
-/// 32nd of what the window itself may hold.
-const REACH: (u64, u64) = (4 * BLOCKS_WANTED as u64, FETCH_WINDOW * MESSAGE_WORK);
+/// Stretches reach no further above the root than this much work, which is a 32nd of what the window may hold.
+const REACH_WORK: u64 = FETCH_WINDOW * MESSAGE_WORK;
+/// To look for them walks thousands of blocks.
+const LOOK_PERIOD_MS: u64 = 20;
 
 /// Blocks that follow each other, and what they lack of each lane.
 #[derive(Default)]
@@ -31,13 +33,19 @@ struct Stretch {
 
 impl Consensus {
     pub(super) fn fetch_stretches(&mut self) {
-        let (root, committed) = (self.chain.root(), self.chain.committed());
-        let window = root.height + FETCH_WINDOW;
-        if committed.height <= window || !self.may_be_awaited() {
+        if self.blocks_ahead() <= FETCH_WINDOW
+            || self.holdings.is_line_full(self.now.ms)
+            || !self.is_due(self.stretches_ms)
+        {
             return;
         }
-        let is_beyond =
-            |it: &&Block| it.height > root.height + REACH.0 || it.work - root.work > REACH.1;
+        self.stretches_ms = self.now.ms + LOOK_PERIOD_MS;
+        let (root, committed) = (self.chain.root(), self.chain.committed());
+        let window = root.height + FETCH_WINDOW;
+        // What is noted of each block grows with the seats, as a block does.
+        let reach =
+            root.height + 2 * (pages_at_once(self.committee.seats()) * BLOCKS_WANTED) as u64;
+        let is_beyond = |it: &&Block| it.height > reach || it.work - root.work > REACH_WORK;
         let chain = self.chain.ancestry(committed.id()).map(|node| &node.block);
         let chain = chain.skip_while(is_beyond).take_while(|it| it.height >= window);
         let chain = Vec::from_iter(chain.cloned());

@@ -1,5 +1,7 @@
 //! Pages of blocks that come without a QC count only once one above them vouches for them.
 
+use std::collections::BTreeSet;
+
 use tallyrun_consensus::Message;
 use tallyrun_protocol::{Block, Height};
 
@@ -34,11 +36,14 @@ fn a_page_without_a_qc_is_taken_only_after_a_qc_on_its_own_descendant() {
     }
     // Nor can it put its page in the place of one that is proven.
     assert_eq!(send(&mut s, 2, page, false), held);
+    s.wait(4 * DELAY_MS);
+    assert_eq!(send(&mut s, 2, &rest[4..], true), held);
     assert_eq!(send(&mut s, 2, rest, true), held);
     assert_eq!(send(&mut s, 2, &forged[..PAGE], false), held);
 
-    assert_eq!(send(&mut s, 2, page, false), page[PAGE - 1].height);
-    assert_eq!(send(&mut s, 2, rest, true), rest[4].height);
+    send(&mut s, 2, page, false);
+    s.wait(5);
+    assert_eq!(s.status().proposed, rest[4].height);
 }
 
 #[test]
@@ -47,22 +52,26 @@ fn several_pages_without_qcs_are_fetched_although_every_other_answer_is_lost() {
     let blocks = chain(&s, s.block(&s.tip, 11), 3);
     let (first, top) = (blocks[0].height, blocks.last().unwrap());
     s.show(1, s.certificates(top, None));
-    for round in 0..100 {
+    let mut lost = BTreeSet::new();
+    for _ in 0..100 {
         let asked = s.sent().filter_map(|(to, message)| match message {
             Message::FetchBlocks { after, .. } if to.iter().any(|it| it.0 == 1) => Some(*after),
             _ => None,
         });
-        // A request for what lies beyond the end of the chain has no answer.
-        let asked = asked.filter(|&after| after < top.height).last();
+        let asked = Vec::from_iter(asked);
         s.transcript();
-        if let Some(after) = asked.filter(|_| round % 2 == 0) {
-            let rest = &blocks[(after + 1).since(first) as usize..];
-            if send(&mut s, 1, &rest[..PAGE.min(rest.len())], rest.len() <= PAGE) == top.height {
-                return;
+        for after in asked {
+            let after = if after.0 == u64::MAX { Height(top.height.0 - 1) } else { after };
+            // A request for what lies beyond the end of the chain has no answer.
+            if after < top.height && !lost.insert(after) && lost.remove(&after) {
+                let rest = &blocks[(after + 1).since(first) as usize..];
+                send(&mut s, 1, &rest[..PAGE.min(rest.len())], rest.len() <= PAGE);
             }
-        } else {
-            s.hear(1, Message::Certificates(s.certificates(top, None)));
-            s.wait(2 * DELAY_MS);
+        }
+        s.hear(1, Message::Certificates(s.certificates(top, None)));
+        s.wait(DELAY_MS);
+        if s.status().proposed == top.height {
+            return;
         }
     }
     panic!("it has got to {} of {}", s.status().proposed, top.height);
