@@ -5,7 +5,7 @@
 
 use std::mem;
 
-use tallyrun_protocol::{Statement, ValidatorId, timing::RECENT_VIEWS};
+use tallyrun_protocol::{Statement, ValidatorId, View, timing::RECENT_VIEWS};
 
 use super::Consensus;
 use crate::{
@@ -90,12 +90,17 @@ impl Consensus {
         self.is_due(self.now.ms + 1);
     }
 
-    /// The honest make a quorum by themselves. But some may be down, or have timed out as they started,
+    /// The honest make a quorum by themselves. But some may be down, be starting or be in an earlier epoch,
     /// and a faulty one need not be a suspect yet.
     fn needs_suspects(&mut self) -> bool {
         let (now_ms, view) = (self.now.ms, self.rules.view());
-        let may_vote = |peer: &Peer| peer.misbehaviour(now_ms).is_none() && peer.timed_out < view;
-        let others = self.peers.active().filter(|(_, peer)| may_vote(peer)).count();
+        let may_vote = |&(id, peer): &(ValidatorId, &Peer)| {
+            let is_behind = peer.epoch < self.epoch() || self.attendance.first_turn(id) > view;
+            peer.misbehaviour(now_ms).is_none()
+                && peer.timed_out < view
+                && (peer.voted.0 + 1 >= view.max(View(2)) || !is_behind)
+        };
+        let others = self.peers.active().filter(may_vote).count();
         let we_may = self.is_validator && !self.pacemaker.timed_out_in(view);
         others + usize::from(we_may) < self.committee.quorum()
             || self.is_due(self.pacemaker.entered_ms() + self.pacemaker.timeout_ms())

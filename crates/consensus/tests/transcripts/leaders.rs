@@ -167,6 +167,19 @@ fn a_good_vote_by_a_suspect_counts_once_it_is_needed_and_a_bad_one_never() {
     }
 }
 
+/// Each view would otherwise run to its limit for as long as that validator catches up.
+#[test]
+fn a_suspect_s_vote_is_needed_at_once_while_another_is_heard_but_still_starting() {
+    let mut s = Stage::new();
+    let b12 = s.block(&s.tip, 12);
+    let others = Vec::from_iter(OTHERS.into_iter().filter(|&id| id != b12.author.0));
+    s.propose_with(&b12, s.certificates(&s.tip, Some(11)));
+    misbehave(&mut s, others[0]);
+    s.hear(others[1], Message::Beat { first_turn: b12.view + 4 });
+    [b12.author.0, others[0]].into_iter().for_each(|from| s.hear(from, s.vote(from, &b12)));
+    assert_eq!(s.view(), 13);
+}
+
 /// A liar keeps its block from the next leader, and has its QC formed by us alone.
 #[test]
 fn whoever_enters_a_view_sends_the_leader_the_qc_and_the_block_and_waits_a_round_trip() {
