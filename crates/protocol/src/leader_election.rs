@@ -53,7 +53,8 @@ pub fn leader(committee: &Committee, parent: &Block, view: View) -> ValidatorId 
     match view.since(parent.view) {
         0 | 1 => parent.schedule.next[0],
         2 => parent.schedule.next[1],
-        _ => advance(committee, parent, view).next[1],
+        3..=HISTORY_LASTS_VIEWS => advance(committee, parent, view).next[1],
+        _ => without_history(committee, view),
     }
 }
 

@@ -20,8 +20,6 @@ use crate::{
 pub(crate) const PAGE: u64 = BLOCKS_WANTED as u64;
 /// Blocks are fetched no further ahead of their batches than this, which takes about 10 MB among 100 validators.
 pub(crate) const BLOCKS_AHEAD: u64 = 16 * PAGE;
-/// A walk may fetch each block twice, so one liar's page without a QC is no reason for it.
-const WALK_AFTER_ROUNDS: u32 = 2;
 /// A block with a QC can still be abandoned, so a walk from one is given up if it stands still for this long.
 const WALK_LASTS_ROUNDS: u32 = 8;
 
@@ -108,9 +106,7 @@ impl BlockFetch {
         self.open.extend(pages.iter().map(|&(after, _)| after));
         self.barren_rounds = barren_rounds.saturating_add(self.source.is_none().into());
 
-        if let Some(goal) =
-            goal.filter(|_| self.saw_bare_page && barren_rounds >= WALK_AFTER_ROUNDS)
-        {
+        if let Some(goal) = goal.filter(|_| self.saw_bare_page && barren_rounds > 0) {
             self.top_wanted = Some(goal.view);
             pages.push((LAST_BLOCK_ONLY, goal.block));
         }
@@ -156,13 +152,16 @@ impl BlockFetch {
         self.due_ms = due_ms;
     }
 
+    /// A liar can bring about a walk in this way, which at worst fetches each block twice.
     pub(crate) fn saw_bare_page(&mut self) {
-        self.saw_bare_page = true;
+        if !std::mem::replace(&mut self.saw_bare_page, true) && self.source.is_none() {
+            self.due_ms = 0;
+        }
     }
 
     /// Whether to walk down from a block of this view, if it has a QC.
     pub(crate) fn wants_top(&self, view: View) -> bool {
-        let rounds = if self.is_walking() { WALK_LASTS_ROUNDS } else { WALK_AFTER_ROUNDS };
+        let rounds = if self.is_walking() { WALK_LASTS_ROUNDS } else { 0 };
         self.barren_rounds > rounds && self.top_wanted.is_some_and(|wanted| view >= wanted)
     }
 

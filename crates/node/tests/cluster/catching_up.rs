@@ -194,9 +194,14 @@ fn liars_that_answer_no_request_cannot_keep_a_validator_that_the_quorum_needs_be
 }
 
 #[test]
+fn commits_resume_in_time_when_the_quorum_needs_a_validator_that_is_twenty_minutes_behind() {
+    assert!(with_a_laggard_ms(1_200) <= RECOVERY_MS);
+}
+
+#[test]
 #[should_panic(expected = "known issue K6")]
 fn commits_resume_in_time_however_far_behind_the_validator_is_that_the_quorum_needs() {
-    let took_ms = with_a_laggard_ms(1_200);
+    let took_ms = with_a_laggard_ms(2_400);
     assert!(took_ms <= RECOVERY_MS, "known issue K6: {took_ms} ms");
 }
 
@@ -204,7 +209,10 @@ fn commits_resume_in_time_however_far_behind_the_validator_is_that_the_quorum_ne
 fn a_restart_while_catching_up_does_not_ask_for_the_batches_of_all_blocks_at_once() {
     let mut cluster = with_a_laggard(Cluster::of(4), 120);
     cluster.passes = Box::new(|from, to, _| from != 3 && to != 3);
-    cluster.run(1_020);
+    let is_ahead_of_batches = |cluster: &Cluster| {
+        cluster.nodes[&AWAY].core.status().proposed.0 > cluster.height(AWAY) + 200
+    };
+    cluster.until(RECOVERY_MS, is_ahead_of_batches).unwrap();
     cluster.restart(AWAY);
     assert!(cluster.nodes[&AWAY].core.status().proposed.0 > cluster.height(AWAY) + 200);
     let requests = Rc::new(Cell::new(0));
