@@ -86,13 +86,13 @@ def test_a_dead_leader_is_obvious_and_so_is_a_lost_quorum(busy_network, page):
     expect(page.locator("#validators [data-level=bad]")).to_contain_text(["validator-2"])
     expect(page.locator("#links tr").nth(1)).to_contain_text(re.compile("validator-2.*firewall"))
     expect(page.locator("#links tr").nth(2)).to_contain_text(re.compile(r"\d+ ms.*up"))
-    expect(page.locator("#timeouts")).to_contain_text(
-        re.compile("validator-2(Nothing had come|No proposal|More than f others)")
-    )
     expect(page.locator("#standings")).to_contain_text(re.compile(r"validator-2\s*skipped\s*The "))
     expect_diagnosis(page, "validator-2 is down", "bad")
     busy_network.kill(3)
     expect_diagnosis(page, "No quorum", "bad")
+    expect(page.locator("#timeouts")).to_contain_text(
+        re.compile(r"validator-\d(This validator voted|No proposal|More than f others)")
+    )
     busy_network.start(2)
     busy_network.start(3)
     expect(page.locator("#diagnosis strong")).to_have_text("Healthy")

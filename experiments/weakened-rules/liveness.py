@@ -83,6 +83,7 @@ RULES = {
     "share the backlog among lanes": (OWN_LANE, "room.min(share.max(", "if WEAK { return room; } SAME"),
     "non-answerers go last": (PEERS, "for &id in &line {", "SAME if WEAK { break; }"),
     "lapses go behind the busy": (PEERS, "peer.has_failed(now_ms)", "SAME && !WEAK"),
+    "need suspects while others start": ("steps/suspects.rs", "|| !is_behind", "SAME || WEAK"),
     "count a suspect's signatures": ("steps/suspects.rs", "&& self.needs_suspects()", "SAME && !WEAK"),
     "delay follows the round trips": (DELAY, "self.round_trip_ms.saturating_mul(11)", "SAME * u64::from(!WEAK)"),
     "delay follows the syncs": (DELAY, "self.syncs_ms[0].min(self.syncs_ms[1])", "SAME * u64::from(!WEAK)"),

@@ -182,6 +182,8 @@ The table has the worst first. The number in an id only counts, and its letter s
 | [C35](c35-brief-returns.md) | A validator that had been back for a moment no longer shortened the timers when it came back for good | fixed |
 | [K6 = O10](k6-laggard.md) | Commits resume late if the quorum needs a validator that is far behind | **open, in part** |
 | [C46](c46-restart-while-catching-up.md) | A validator that restarted while catching up asked for the batches of all its blocks at once | fixed |
+| [C51](c51-starting-voter-hides-the-need-for-a-suspect.md) | While a validator was starting, each view that needed a suspect's vote ran to its limit | fixed |
+| [C50](c50-governors-wait-for-a-false-date.md) | The simulator's governors waited for the date of an abandoned block | fixed |
 | [C21](c21-hundred-recover-late.md) | A hundred validators on one machine take over 5 s to recover from a restart of all, a partition or a pause | **open, in part** |
 | [K21](k21-inquiries-crowd-out.md) | After a long outage on full cores, the inquiries about expired envelopes crowd out new ones | fixed |
 | [K23](k23-result-behind-a-backlog.md) | While the chain stands still, one validator can keep a result from its member for minutes | fixed |
