@@ -172,7 +172,7 @@ WEAKENINGS = {
          "(self.network, if WEAK { Epoch(0) } else { self.epoch() }, statement)"),
     ],
     "9: commit an ended epoch's blocks on their QCs": [
-        ("steps/catch_up.rs", "if self.ended.is_some() {", "if self.ended.is_some() && !(WEAK && qc.is_some()) {"),
+        ("steps/catch_up.rs", "None if self.ended.is_some()", "SAME && !(WEAK && qc.is_some())"),
         ("safety/block_tree.rs", "!self.has_ended", "WEAK || SAME"),
     ],
     "9: hear the signatures of an ended epoch": [

@@ -75,6 +75,7 @@ impl Consensus {
         self.attendance.is_quiet(validator)
             || self.attendance.is_excused(validator, view)
             || self.is_suspect(validator)
+            || validator != self.me && self.peers[validator].epoch + 1 < self.epoch()
     }
 
     pub(super) fn call_roll(&mut self) {
