@@ -72,7 +72,7 @@ RULES = {
     "read a suspect's proof if asked for": ("replica.rs", "self.asked.remove(&from)", "(SAME && !WEAK)"),
     "doubt a flooder's lane": (AVAILABILITY, "self.peers.over_budget.contains(lane)", "SAME && !WEAK"),
     "take a flooder for silent": ("steps/mod.rs", "if self.peers.over_budget.contains(from)", "SAME && !WEAK"),
-    "acknowledge for the case that a block fails": (AVAILABILITY, "trust_if_failed[lane.index()]", "if WEAK { u64::MAX } else { SAME }"),
+    "acknowledge for the case that a block fails": (AVAILABILITY, "trust_if_failed(lane)", "if WEAK { u64::MAX } else { SAME }"),
     "wait for batches that a voter has": (AVAILABILITY, "assembly.due_ms = u64::MAX;", "if !WEAK { SAME }"),
     "ask no suspect for blocks": (CATCH_UP, "peer.misbehaviour(now_ms).is_none()", "(WEAK || SAME)"),
     "fetch gaps in a lane": (AVAILABILITY, "self.lanes.gap(lane, base)", "SAME.filter(|_| !WEAK)"),

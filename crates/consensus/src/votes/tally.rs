@@ -8,18 +8,11 @@ use tallyrun_protocol::{ValidatorId, bls};
 
 pub(crate) type Signed = (ValidatorId, bls::Signature);
 
-/// Boxed, because a map takes room for eleven entries even in a round that one liar has to itself.
-type Entry<Claim> = Box<(Claim, bls::Signature)>;
-
-/// The signatures of one round.
-struct Poll<Claim> {
-    signed: BTreeMap<ValidatorId, Entry<Claim>>,
-    /// How many of them each claim has. None has zero.
-    counts: Vec<(Claim, usize)>,
-}
+/// The signatures of one round, by claim. None of the lists is empty.
+type Groups<Claim> = Vec<(Claim, Vec<Signed>)>;
 
 pub(crate) struct Tally<Round, Claim> {
-    rounds: BTreeMap<Round, Poll<Claim>>,
+    rounds: BTreeMap<Round, Groups<Claim>>,
     filed: Vec<BTreeSet<Round>>,
     depth: usize,
 }
@@ -38,14 +31,14 @@ impl<Round: Copy + Ord, Claim: Copy + Eq> Tally<Round, Claim> {
     ) -> Option<(Claim, bls::Signature)> {
         let filed = &mut self.filed[from.index()];
         if !filed.insert(round) {
-            return Some(*self.rounds[&round].signed[&from]);
+            let (claim, (_, signature)) = self.claims(round).find(|(_, (id, _))| *id == from)?;
+            return Some((claim, signature));
         }
-        let empty = || Poll { signed: BTreeMap::new(), counts: Vec::with_capacity(1) };
-        let Poll { signed, counts } = self.rounds.entry(round).or_insert_with(empty);
-        signed.insert(from, Box::new((claim, signature)));
-        match counts.iter_mut().find(|(known, _)| *known == claim) {
-            Some((_, count)) => *count += 1,
-            None => counts.push((claim, 1)),
+        // A liar may have a round to itself, so each begins small.
+        let groups = self.rounds.entry(round).or_insert_with(|| Vec::with_capacity(1));
+        match groups.iter_mut().find(|(known, _)| *known == claim) {
+            Some((_, group)) => group.push((from, signature)),
+            None => groups.push((claim, vec![(from, signature)])),
         }
         if filed.len() > self.depth
             && let Some(oldest) = filed.pop_first()
@@ -57,28 +50,31 @@ impl<Round: Copy + Ord, Claim: Copy + Eq> Tally<Round, Claim> {
 
     /// How many have signed anything in this round.
     pub(crate) fn count(&self, round: Round) -> usize {
-        self.rounds.get(&round).map_or(0, |poll| poll.signed.len())
+        self.sizes(round).sum()
     }
 
     pub(crate) fn claims(&self, round: Round) -> impl Iterator<Item = (Claim, Signed)> {
-        let entries = self.rounds.get(&round).into_iter().flat_map(|poll| &poll.signed);
-        entries.map(|(&from, entry)| (entry.0, (from, entry.1)))
+        self.groups(round).flat_map(|(claim, group)| group.iter().map(|signed| (*claim, *signed)))
     }
 
     /// How many have signed something else than the claim with the most signatures.
     pub(crate) fn dissent(&self, round: Round) -> usize {
-        let Some(Poll { signed, counts }) = self.rounds.get(&round) else { return 0 };
-        signed.len() - counts.iter().map(|&(_, count)| count).max().unwrap_or(0)
+        self.count(round) - self.sizes(round).max().unwrap_or(0)
     }
 
     /// The signatures on `claim`, if there are at least `needed`.
-    pub(crate) fn support(&self, round: Round, claim: Claim, needed: usize) -> Option<Vec<Signed>> {
-        if self.count(round) < needed {
-            return None;
-        }
-        let agreeing = self.claims(round).filter(|(other, _)| *other == claim);
-        Some(agreeing.map(|(_, signed)| signed).collect::<Vec<_>>())
-            .filter(|all| all.len() >= needed)
+    pub(crate) fn support(&self, round: Round, claim: Claim, needed: usize) -> Option<&[Signed]> {
+        let (_, group) =
+            self.groups(round).find(|(known, group)| group.len() >= needed && *known == claim)?;
+        Some(group)
+    }
+
+    fn groups(&self, round: Round) -> impl Iterator<Item = &(Claim, Vec<Signed>)> {
+        self.rounds.get(&round).into_iter().flatten()
+    }
+
+    fn sizes(&self, round: Round) -> impl Iterator<Item = usize> {
+        self.groups(round).map(|(_, group)| group.len())
     }
 
     pub(crate) fn expel(&mut self, validator: ValidatorId) {
@@ -89,21 +85,23 @@ impl<Round: Copy + Ord, Claim: Copy + Eq> Tally<Round, Claim> {
 
     pub(crate) fn forget_below(&mut self, floor: Round) {
         while let Some(entry) = self.rounds.first_entry().filter(|entry| *entry.key() < floor) {
-            let (round, poll) = entry.remove_entry();
-            for validator in poll.signed.keys() {
+            let (round, groups) = entry.remove_entry();
+            for (validator, _) in groups.iter().flat_map(|(_, group)| group) {
                 self.filed[validator.index()].remove(&round);
             }
         }
     }
 
     fn remove(&mut self, round: Round, validator: ValidatorId) {
-        let Poll { signed, counts } = self.rounds.get_mut(&round).expect("a filed round exists");
-        let (claim, _) = *signed.remove(&validator).expect("it is filed");
-        counts.retain_mut(|(known, count)| {
-            *count -= usize::from(*known == claim);
-            *count > 0
+        let groups = self.rounds.get_mut(&round).expect("a filed round exists");
+        groups.retain_mut(|(_, group)| {
+            group.retain(|(signer, _)| *signer != validator);
+            // Liars could fill a round together, and then leave all its room to one of them.
+            group.shrink_to(2 * group.len());
+            !group.is_empty()
         });
-        if signed.is_empty() {
+        groups.shrink_to(2 * groups.len());
+        if groups.is_empty() {
             self.rounds.remove(&round);
         }
     }
