@@ -153,6 +153,11 @@ impl Pacemaker {
         self.turn.voted_ms = Some(now_ms);
     }
 
+    /// Whether a round trip has passed since our own.
+    pub(crate) fn is_late_for_a_vote(&self, now_ms: u64) -> bool {
+        self.turn.voted_ms.is_some_and(|voted_ms| now_ms >= voted_ms + self.round_trip_ms())
+    }
+
     pub(crate) fn stir(&mut self, now_ms: u64) {
         self.turn.stirred_ms = now_ms;
     }

@@ -278,3 +278,24 @@ fn a_higher_qc_gives_no_more_time_to_a_leader_that_has_proposed_on_it() {
     s.show(b11.author.0, s.certificates(&b10, None));
     times_out_after(&mut s, DELAY_MS * 9 / 2 + PAUSE_MS, TimeoutReason::NoQuorum);
 }
+
+#[test]
+fn no_early_block_is_made_after_a_failed_view_while_somebody_is_starting() {
+    let mut s = Stage::leading(10);
+    let b11 = s.block(&s.tip, 11);
+    let other = if b11.author.0 == 1 { 2 } else { 1 };
+    s.hear(other, Message::Beat { first_turn: b11.view + 3 });
+    s.propose_with(&b11, s.certificates(&s.tip, Some(10)));
+    s.wait(DELAY_MS);
+    assert_eq!(s.transcript(), ["vote 11"]);
+}
+
+#[test]
+fn a_timely_vote_does_not_make_a_leader_wait_longer_for_the_rest() {
+    let (mut s, b10, b11) = before_turn(0);
+    let b12 = lead(&mut s, &b10, &b11);
+    s.hear(6, s.timeout(6, 12, &b11));
+    s.wait(RESEND_MS);
+    hear_votes(&mut s, 1..6, &b12);
+    times_out_after(&mut s, DELAY_MS * 5 / 2 + PAUSE_MS - RESEND_MS, TimeoutReason::NoQuorum);
+}
