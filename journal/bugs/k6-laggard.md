@@ -24,19 +24,21 @@ That clock leaves out the processor and the lines' capacity. With real validator
 **But `laggard` is not yet clean.** With the seeds 1046167449 and 539099905, in which about 800 blocks are missed, it took 5.6 and 5.4 s, with both runs sharing five cores. The check called the first inconclusive, on a saturated machine,
 and the second a violation. Beside a compiler they took 5.9 and 6.7 s. They have not been run on cores of their own, nor without the second fix.
 
+**Third fix.** [Every validator now catches up at full speed](../fetching-blocks.md), whether or not it is awaited, with a sliding window, and ahead across epochs that have ended. On the simulated clock
+2, 5, 20 and 40 minutes away take 1.6, 2.25, 4.0 and 5.45 s.
+
 **What is left.**
 
 - The time still grows with what was missed. Each block takes a pairing, and all its transactions must be fetched, checked and executed. Large blocks gain nothing from the second fix, so under a heavy load the limit is far below two minutes; we have not measured it.
   A snapshot is still taken only beyond `max_replay_mib`. To vote without the older blocks would need another proof, which we have not attempted.
-- The pages of an epoch that has ended are still fetched one by one, and twice. Each such epoch costs two round trips, however short it was. In seed 6408 of `sim --epochs` one is six epochs behind, and its own lane misses the 5 s although the chain does not.
-- A validator that nobody waits for keeps the old pace, and its own lane waits for it.
+- An epoch that has ended and is longer than a page, or has more than 256 KiB of batches, still costs a round trip or two of its own.
 
 **Tests.** `commits_resume_in_time_when_the_quorum_needs_a_validator_that_is_two_minutes_behind` and `…_that_is_far_behind` now also wait until the laggard has the new block. Beside them are `…_that_has_restarted_far_behind`,
 `…_that_has_missed_the_end_of_an_epoch` and `liars_that_answer_no_request_cannot_keep_a_validator_that_the_quorum_needs_behind`. With the second fix switched off all five fail, after 9 to 23 s.
 The peer in `several_pages_without_qcs_are_fetched_although_every_other_answer_is_lost` now ignores a request for what lies beyond its chain, as a real one does.
 
-Expected to fail are `commits_resume_in_time_however_far_behind_the_validator_is_that_the_quorum_needs`, after 20 minutes away;
-`on_a_long_chain_a_lane_commits_in_time_after_its_disk_was_lost`, in which only the laggard's own lane is late. It begins with seed 128, since its earlier seeds no longer miss the 5 s, and nor does 6408, by chance.
+Expected to fail is `commits_resume_in_time_however_far_behind_the_validator_is_that_the_quorum_needs`, after 40 minutes away. Since the third fix, the same after 20 minutes is an ordinary test, as are
+`on_a_long_chain_a_lane_commits_in_time_after_its_disk_was_lost` and `sim-6408` in `.ci/seeds`.
 
 **Cost.** A validator that is behind may hold 2,048 more blocks, which is about 10 MB among 100, and the batches of `max_uncertified_work` and one block more. Stretches add at most 8 MiB of work, and about 4 MB for their blocks' bookkeeping among 100.
 While no results are certified, two peers each send it about a megabyte of blocks at once, and a liar that was asked may have up to eight long pages decoded, where it had one (two among 100). No format has changed.
