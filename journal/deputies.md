@@ -30,6 +30,7 @@ The concealers lose because a higher QC no longer restarts the timers of a leade
 | Who may decline a turn | Only one that is starting | Also one that is far behind. In a prototype the adversary put an honest validator behind, and wrote 7 blocks of 10. |
 | How its first turn is known | It states it, and it only rises | Inferring it from a probe, a request or a first vote. Validators disagreed, and the adversary split honest views within 300 seeds. |
 | A beat from another epoch | A sign of life, and no more | Counting its view. Two of the prototype's 1,600 seeds missed the 5 s. |
+| One that is two epochs behind | Its messages do not keep it from being quiet | Away whenever its last message was that old. One stray message then split an honest leader's view, in 2 seeds of 3,000. |
 | The deputies' order | Sixteen draws from one hash of the view, then all seats | The rotation from a drawn place. It needs a hash for each validator or a cache, and whoever follows a run of the dead in it gets all their turns. |
 | A suspect | It is away, also as the view's own leader | Failing its turn so that it is benched. That is the seven timeouts of `false-certifier`. |
 | Who owes a turn for a concealed QC | The view's own leader, and no deputy may then lead for it | The block's author, as before. By reading: a faulty leader can have its view given up while an honest deputy's block gets a QC, and so bench that deputy. |

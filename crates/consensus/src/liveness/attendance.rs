@@ -39,7 +39,7 @@ impl Attendance {
 
     /// Finds those from whom nothing has come for `quiet_ms`. Returns whether they have changed.
     pub(crate) fn call_roll(&mut self, peers: &Peers, quiet_ms: u64, now_ms: u64) -> bool {
-        let roll = || peers.others().map(|(id, peer)| (id, peer.heard_ms + quiet_ms <= now_ms));
+        let roll = || peers.others().map(|(id, peer)| (id, peer.attended_ms + quiet_ms <= now_ms));
         // If more than f seem to be away, the fault may as well be ours.
         let may_add = roll().filter(|&(_, is_overdue)| is_overdue).count() <= self.max_faulty;
         let mut has_changed = false;

@@ -75,7 +75,6 @@ impl Consensus {
         self.attendance.is_quiet(validator)
             || self.attendance.is_excused(validator, view)
             || self.is_suspect(validator)
-            || validator != self.me && self.peers[validator].epoch + 1 < self.epoch()
     }
 
     pub(super) fn call_roll(&mut self) {
@@ -89,7 +88,7 @@ impl Consensus {
     pub(super) fn watch_leaders(&mut self) {
         for &leader in self.leaders.iter().filter(|&&leader| leader != self.me) {
             self.outbox
-                .is_due(self.now.ms, self.peers[leader].heard_ms + self.pacemaker.quiet_ms());
+                .is_due(self.now.ms, self.peers[leader].attended_ms + self.pacemaker.quiet_ms());
         }
     }
 
