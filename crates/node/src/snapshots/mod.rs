@@ -5,6 +5,7 @@
 //! it. The `delta_writer` writes the deltas.
 
 pub(crate) mod delta_writer;
+mod job;
 pub(crate) mod loans;
 pub(crate) mod saver;
 mod schedule;
@@ -13,4 +14,5 @@ mod stack;
 pub(crate) mod store;
 pub(crate) mod writer;
 
+use self::job::Job;
 pub(crate) use self::store::SnapshotStore;

@@ -9,7 +9,7 @@ use tallyrun_executor::Team;
 use tallyrun_protocol::{Checkpoint, Height, ValidatorId};
 use tallyrun_state::{Delta, State};
 
-use super::{SnapshotStore, delta_writer, schedule::Schedule, writer};
+use super::{Job, SnapshotStore, delta_writer, job::Wanted, schedule::Schedule, writer};
 use crate::{certification::ExecutedBlock, setup::config::History};
 
 /// While the writer has no room for a delta, its changes go into the next. After so many times they are
@@ -24,11 +24,11 @@ pub(crate) struct Writers {
 
 /// It serves one state, from its loading on.
 pub(crate) struct Saver {
-    pub writers: Writers,
+    writers: Writers,
     store: Arc<SnapshotStore>,
     schedule: Schedule,
     put_off: u32,
-    /// See [`delta_writer::Job::wanted`].
+    /// See [`Wanted`].
     wanted: Arc<()>,
 }
 
@@ -66,8 +66,7 @@ impl Saver {
         state: &mut State,
     ) {
         self.schedule.delta_was_due(&block.checkpoint);
-        let wanted = Arc::downgrade(&self.wanted);
-        let job = delta_writer::Job { delta, block: block.clone(), wanted };
+        let job = self.job(delta, block);
         self.put_off += 1;
         if self.writers.deltas.try_send(job).is_ok() || self.put_off > MAX_PUT_OFF {
             state.log_changes_above(block.checkpoint.height);
@@ -87,6 +86,15 @@ impl Saver {
             state.log_changes_above(block.checkpoint.height);
         }
         // The writer is gone only when the validator is stopping.
-        let _ = self.writers.snapshots.send((snapshot, block.clone()));
+        let _ = self.writers.snapshots.send(self.job(snapshot, block));
+    }
+
+    fn job<T>(&self, contents: T, block: &Arc<ExecutedBlock>) -> Job<T> {
+        Job { contents, block: block.clone(), wanted: Wanted(Arc::downgrade(&self.wanted)) }
+    }
+
+    /// They give up what they have of this state.
+    pub(crate) fn into_writers(self) -> Writers {
+        self.writers
     }
 }

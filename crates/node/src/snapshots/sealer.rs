@@ -1,6 +1,6 @@
 //! Getting the seal for a snapshot or a delta of this validator's own.
 
-use std::time::Duration;
+use std::{io, time::Duration};
 
 use anyhow::{Context, Result};
 use futures::FutureExt;
@@ -24,7 +24,7 @@ impl Sealer {
     pub(super) fn seal(
         &self,
         executed: &ExecutedBlock,
-        mut rest: impl FnMut(Duration) -> Result<()>,
+        mut rest: impl FnMut(Duration) -> io::Result<()>,
     ) -> Result<Seal> {
         let height = executed.checkpoint.height;
         let proof = loop {

@@ -19,12 +19,11 @@ use super::{
     sealer::Sealer,
     store::{Origin, SnapshotStore},
 };
-use crate::{certification::ExecutedBlock, setup::config::Config};
+use crate::setup::config::Config;
 
 const PRUNING_PERIOD: Duration = Duration::from_secs(1);
 
-/// A snapshot, and the block after which it was begun.
-pub(crate) type Job = (Snapshot, Arc<ExecutedBlock>);
+pub(crate) type Job = super::Job<Snapshot>;
 
 /// What this thread shares with others.
 pub(crate) struct Handles {
@@ -50,9 +49,11 @@ impl SnapshotWriter {
     pub(crate) fn run(mut self) {
         let mut pruning_fails = false;
         while !self.stopping {
-            match self.next.take().map(|job| self.keep(job)) {
+            match self.next.take().map(|job| (job.wanted.clone(), self.keep(job))) {
                 None => drop(self.rest(PRUNING_PERIOD)),
-                Some(Err(error)) if !self.stopping => tracing::warn!("no snapshot: {error:#}"),
+                Some((wanted, Err(error))) if !self.stopping && wanted.check().is_ok() => {
+                    tracing::warn!("no snapshot: {error:#}")
+                }
                 Some(_) => {}
             }
             let reserve = self.shared.config.admission.min_free_mib.saturating_mul(2 << 20);
@@ -66,19 +67,21 @@ impl SnapshotWriter {
         }
     }
 
-    fn keep(&mut self, (snapshot, block): Job) -> Result<()> {
+    fn keep(&mut self, Job { contents: snapshot, block, wanted }: Job) -> Result<()> {
         let (started, height) = (Instant::now(), block.checkpoint.height);
         let draft = self.shared.snapshot_store.make_room(Origin::Own)?;
         self.check_room()?;
         // Half the time, the disk and the core are left to the chain.
         let mut resumed = Instant::now();
         snapshot.save_paced(&draft, || {
+            wanted.check()?;
             self.rest(resumed.elapsed())?;
             resumed = Instant::now();
             self.check_room()
         })?;
 
-        match self.sealer.clone().seal(&block, |time| Ok(self.rest(time)?)) {
+        match self.sealer.clone().seal(&block, |time| wanted.check().and_then(|()| self.rest(time)))
+        {
             Ok(seal) => self.shared.snapshot_store.add(&draft, seal)?,
             Err(error) => {
                 fs::remove_file(&draft)?;
