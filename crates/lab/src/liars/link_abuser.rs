@@ -24,6 +24,7 @@ const JUNK_BYTES: usize = 1_024;
 const LAG: usize = 8;
 
 const REPORT: u8 = 1;
+const PADDING: u8 = 3;
 
 pub(super) fn abuse(kind: Kind, feigns_congestion: bool) -> Tamper {
     let frame = match kind {
@@ -36,7 +37,9 @@ pub(super) fn abuse(kind: Kind, feigns_congestion: bool) -> Tamper {
     Box::new(move |honest| {
         let (header, mut records) = honest.split_at(8);
         let (mut own, mut more) = (header.to_vec(), Vec::new());
-        while let Ok(kind) = records.try_get_u8() {
+        while let Ok(kind) = records.try_get_u8()
+            && kind != PADDING
+        {
             own.push(kind);
             if kind != REPORT {
                 let parcel = records.get_u32_le() * STRIDE;
@@ -84,4 +87,16 @@ fn junk(header: &[u8], parcel: u32, frames: &[u8]) -> Vec<u8> {
     datagram.put_u16_le(0);
     datagram.put_slice(frames);
     datagram
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_padded_datagram_is_passed_on_like_any_other() {
+        let plain = junk(&[0; 8], 0, &[0; 4]);
+        let padded = [&plain[..], &[PADDING; 3]].concat();
+        assert_eq!(abuse(Kind::LinkAbuser, false)(padded.into())[0], plain);
+    }
 }
