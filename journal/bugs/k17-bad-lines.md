@@ -27,16 +27,21 @@ envelopes; beyond those the oldest are forgotten. Under overload a new envelope 
 
 Eight seconds of loss, up to 60%, or of jitter, up to 1.5 s, did not bring about `bad-day`'s slow results among sixteen validators on the simulated clock. Ten seconds later the worst member's p99 was at most 1,204 ms.
 
-**Tests.** The seeds are in `.ci/seeds`. `an_envelope_that_is_submitted_again_keeps_its_place_in_line` failed before, and Python has it too. `a_busy_validator_s_new_batches_flow_within_seconds_of_a_spell_of_jitter` and E10's test are expected to fail. The time to load a large state has none.
+**Tests.** The seeds are in `.ci/seeds`. `an_envelope_that_is_submitted_again_keeps_its_place_in_line` failed before, and Python has it too. `new_batches_flow_within_seconds_of_a_spell_of_jitter_that_is_no_longer_than_a_test` and E10's test are expected to fail. The time to load a large state has none.
 
 **Review.** The place in line was attacked by reading. Two calls with one envelope share a place; when one ends, the other takes it again at its next look. An envelope leaves the line when it expires, so it cannot hold up new ones
 for longer than its life. The places are bounded in both clients. The test that was expected to fail has gained an assertion and lost none.
 
 The links' simulation does show a slow recovery from bad weather, if the validator is busy. After 8 s of jitter of up to 1 s, a new batch took 7.1 and 7.3 s to reach the peers at 1.5 and 0.6 MB/s, and 2.3 s at 0.15 MB/s. Reordering by up to 500 ms
-gave 9.0, 7.7 and 0.4 s. Loss of 10% or 30%, and jitter of up to 300 ms, gave 0.4 s. The links probably take the delay for a full line, and then rise as slowly as in E10. We have not shown that, nor that it is what `bad-day` met.
+gave 9.0, 7.7 and 0.4 s. Loss of 10% or 30%, and jitter of up to 300 ms, gave 0.4 s.
+
+**Jitter passed for a queue that drains.** A trace showed the line in one test for the whole spell. The delay wavered between 825 and 975 ms, and any fall by 30 ms counted as draining. It must now fall by a fifth. After 8 s of that jitter, a new batch then takes
+0.4 and 1.9 s, and `a_busy_validator_s_new_batches_flow_within_seconds_of_a_spell_of_jitter` passes.
+
+Two cases are left, after which the rate rises as slowly as in E10. A spell of 2 to 5 s can end during its test, and so pass it, which gave up to 6.9 s. And reordering by 500 ms still gives up to 9.4 s. We have not shown that any of this is what `bad-day` met.
 
 ## Known issue
 
 When every line is too small for the load, commits can pause for 4 s and envelopes that were taken can expire. After bad weather,
 results can take 5 s although the network is sound again. A restart of all with 25 million accounts takes about 7 s. Sign an
-expired envelope anew. `narrow-uplink` and `bad-day` show the first two at their full size. Test: `a_busy_validator_s_new_batches_flow_within_seconds_of_a_spell_of_jitter`.
+expired envelope anew. `narrow-uplink` and `bad-day` show the first two at their full size. Test: `new_batches_flow_within_seconds_of_a_spell_of_jitter_that_is_no_longer_than_a_test`.

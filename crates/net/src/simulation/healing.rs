@@ -79,9 +79,17 @@ fn new_batches_flow_within_seconds_of_a_busy_line_that_had_shrunk_to_a_sixth() {
 
 /// No packet is lost, and the line is as wide as ever.
 #[test]
-#[should_panic(expected = "known issue K17")]
 fn a_busy_validator_s_new_batches_flow_within_seconds_of_a_spell_of_jitter() {
     let jitter = Conditions { jitter: SECOND, ..Conditions::default() };
     let took = recovery(jitter, 8 * SECOND, 10 * BATCH_BYTES);
+    assert!(took <= 3 * SECOND, "{took:?}");
+}
+
+/// Trouble that ends by itself during a test passes it.
+#[test]
+#[should_panic(expected = "known issue K17")]
+fn new_batches_flow_within_seconds_of_a_spell_of_jitter_that_is_no_longer_than_a_test() {
+    let jitter = Conditions { jitter: SECOND, ..Conditions::default() };
+    let took = recovery(jitter, 3 * SECOND, 10 * BATCH_BYTES);
     assert!(took <= 3 * SECOND, "known issue K17: {took:?}");
 }
