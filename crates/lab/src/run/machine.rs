@@ -63,9 +63,9 @@ pub(crate) fn play(
 ) -> Result<Findings> {
     let cores = thread::available_parallelism()?.get();
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
-    // Signing each transaction by itself takes the members more than all else takes the validators.
+    // Signing each transaction by itself takes the members many cores. Yet more threads only contend.
     let threads =
-        if plan.scenario.load.one_per_envelope { cores * 3 / 4 } else { (cores / 4).min(8) };
+        if plan.scenario.load.one_per_envelope { cores * 3 / 8 } else { (cores / 4).min(8) };
     let runtime = runtime.worker_threads(threads.max(2)).enable_all().build()?;
     let urls = Vec::from_iter(addresses.iter().map(Address::api_url));
     let findings = runtime.block_on(async {

@@ -19,14 +19,15 @@ use crate::network::{Network, PATIENCE, eventually};
 
 type Said = Vec<Result<Fate, Code>>;
 
-/// All that validator 1 reports on each item.
-async fn reports<T: Serialize, const N: usize>(
+/// All that the validator reports on each item.
+pub(crate) async fn reports<T: Serialize, const N: usize>(
     network: &Network,
+    validator: usize,
     path: &str,
     items: [T; N],
 ) -> [Said; N] {
     let body = codec::encode(&Group(items.into()));
-    let mut socket = network.send(1, &format!("POST /v1/{path} HTTP/1.0"), &body).await;
+    let mut socket = network.send(validator, &format!("POST /v1/{path} HTTP/1.0"), &body).await;
     let mut answer = Vec::new();
     socket.read_to_end(&mut answer).await.unwrap();
     let head = answer.windows(4).position(|bytes| bytes == b"\r\n\r\n").unwrap();
@@ -41,7 +42,7 @@ async fn reports<T: Serialize, const N: usize>(
     said
 }
 
-fn offer(envelope: &Envelope, age_ms: u64) -> Offer {
+pub(crate) fn offer(envelope: &Envelope, age_ms: u64) -> Offer {
     Offer { age_ms, envelope: envelope.bytes().clone() }
 }
 
@@ -56,7 +57,7 @@ async fn a_bad_envelope_spoils_no_other_in_its_group() {
     let forged = Envelope::new(other.content().clone(), vec![Signature([1; 64])]).unwrap();
     let junk = Offer { age_ms: 0, envelope: "junk".into() };
     let offers = [junk.clone(), offer(&forged, 0), offer(&good, 0), offer(&good, 0)];
-    let [first, second, third, repeat] = reports(&network, "submissions", offers).await;
+    let [first, second, third, repeat] = reports(&network, 1, "submissions", offers).await;
     assert_eq!([first, second], [[Err(Code::Malformed)], [Err(Code::BadSignature)]]);
     assert!(ends_with_result_of(&third, &good) && ends_with_result_of(&repeat, &good));
 
@@ -71,7 +72,7 @@ async fn a_group_of_holds_reports_a_rescue_and_then_its_result() {
     let [ordered, left_out] = [1, 2].map(|quantity| network.payment(quantity, 100_000));
     network.settle(0, &ordered).await;
     let offers = [offer(&ordered, 200), offer(&left_out, 200)];
-    let [first, second] = reports(&network, "submissions?hold=true&timeout_ms=60000", offers).await;
+    let [first, second] = reports(&network, 1, "submissions?hold=true&timeout_ms=60000", offers).await;
     assert!(ends_with_result_of(&first, &ordered) && !first.contains(&Ok(Fate::Pending)));
     assert!(ends_with_result_of(&second, &left_out) && second[0] == Ok(Fate::Pending));
 }
@@ -81,7 +82,7 @@ async fn no_age_makes_a_standby_admit_an_envelope_at_once() {
     let network = Network::running(4).await;
     let path =
         format!("submissions?hold=true&timeout_ms={}", (SHORTEST_HOLD_MS - OLDEST_HOLD_MS) / 4);
-    let [said] = reports(&network, &path, [offer(&network.payment(1, 100_000), u64::MAX)]).await;
+    let [said] = reports(&network, 1, &path, [offer(&network.payment(1, 100_000), u64::MAX)]).await;
     assert_eq!(said, [Err(Code::HoldEnded)]);
 }
 
@@ -93,7 +94,7 @@ async fn an_inquiry_gives_each_envelope_its_result_a_statement_or_nothing() {
     let outlines = envelopes.each_ref().map(Envelope::outline);
     let subjects = outlines.map(|outline| Subject { expiry: outline.expiry, body: outline.body });
     eventually(async || {
-        let [settled, expired, unsent] = reports(&network, "inquiries", subjects).await;
+        let [settled, expired, unsent] = reports(&network, 1, "inquiries", subjects).await;
         assert!(ends_with_result_of(&settled, &envelopes[0]));
         assert_eq!(unsent, [Ok(Fate::Unknown)]);
         matches!(expired[..], [Ok(Fate::Expired(stated))] if stated.envelope == envelopes[1].id())

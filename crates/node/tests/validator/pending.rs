@@ -202,6 +202,9 @@ async fn what_a_validator_took_and_executed_as_it_fell_behind_gets_its_result_on
     replace_keys(&mut network, 1).await;
     let has_heard = async || fate(&network, 3, &envelope).await == Err(Code::CatchingUp);
     eventually(async || has_heard().await.then_some(())).await;
+    let offers = [crate::groups::offer(&envelope, 0)];
+    let [in_a_group] = crate::groups::reports(&network, 3, "submissions", offers).await;
+    assert_eq!(in_a_group.last(), Some(&Ok(Fate::Pending)));
     drop(held);
     network.until(3, |status| status.executed >= height).await;
     let mut again = network.send(3, &head.replace("certified", "none"), envelope.bytes()).await;
