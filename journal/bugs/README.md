@@ -73,6 +73,7 @@ The table has the worst first. The number in an id only counts, and its letter s
 | [R93](r93-hanging-disk.md) | A validator whose disk hung was healthy | fixed |
 | [R94](r94-export-after-a-failover.md) | The export stood still for 16 minutes after a failover, and said nothing | fixed |
 | [R95](r95-export-urls.md) | The export refused the URLs and passwords that `psql` takes | fixed |
+| [R96](r96-late-poll-after-trust.md) | A client could call itself deceived again just after it had trusted a checkpoint | fixed |
 | [R87](r87-slow-name-server.md) | A slow name server, or a name whose first address is dead, kept the Rust client from ever connecting | fixed |
 | [R88](r88-proxies.md) | No client could go out through a proxy, and the Rust client failed behind ordinary reverse proxies | fixed |
 | [R89](r89-errors-without-a-cause.md) | A client's errors named neither the validator nor what it had waited for | fixed |

@@ -46,6 +46,8 @@ pub(crate) struct State {
     pub confirmed: Option<Moment>,
     /// The ends of earlier epochs are not in question, since a trusted checkpoint vouches for them.
     pub trusted: Epoch,
+    /// How often a checkpoint has been trusted.
+    pub generation: u64,
     /// The latest epoch whose end has been shown with a quorum's signatures. That may be a false end, but
     /// only the keys of an epoch that is over sign one.
     pub over: Option<Epoch>,
@@ -80,10 +82,11 @@ impl Moment {
 }
 
 impl State {
-    fn new(trusted: Epoch) -> Self {
+    fn new(trusted: Epoch, generation: u64) -> Self {
         Self {
             confirmed: None,
             trusted,
+            generation,
             over: None,
             disputed: None,
             lack: None,
@@ -103,7 +106,7 @@ impl Confirmer {
         let mut voices = Vec::from_iter(0..links.len());
         voices.sort_by_key(|&place| links[place].address());
         voices.dedup_by_key(|place| links[*place].address());
-        Self { voices, state: State::new(first).into(), changed: Notify::new() }
+        Self { voices, state: State::new(first, 0).into(), changed: Notify::new() }
     }
 
     /// More than a third of the addresses.
@@ -113,7 +116,10 @@ impl Confirmer {
 
     /// Forgets all that the addresses have said, since a trusted checkpoint has begun this epoch.
     pub(crate) fn start_from(&self, trusted: Epoch) {
-        let before = std::mem::replace(&mut *self.state.lock(), State::new(trusted));
+        let mut state = self.state.lock();
+        let fresh = State::new(trusted, state.generation + 1);
+        let before = std::mem::replace(&mut *state, fresh);
+        drop(state);
         before.poll.inspect(AbortHandle::abort);
         self.changed.notify_waiters();
     }

@@ -8,14 +8,18 @@
 use std::{collections::BTreeSet, pin::pin, sync::Arc, time::Duration};
 
 use futures::future::{OptionFuture, join, join_all};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tallyrun_protocol::{Digest, Epoch, EpochChange, Epochs, ProofError};
 use tokio::{
     sync::Notify,
     time::{Instant, sleep, timeout},
 };
 
-use crate::{Client, Failure, confirmation::Moment, link::Link};
+use crate::{
+    Client, Failure,
+    confirmation::{Moment, State},
+    link::Link,
+};
 
 /// How long the poll waits to have heard from all but a third, once enough agree. No round trip takes longer.
 const GRACE: Duration = Duration::from_millis(500);
@@ -32,6 +36,7 @@ type Page = Vec<Arc<EpochChange>>;
 pub(crate) struct Poll {
     client: Client,
     began: Moment,
+    generation: u64,
     tally: Mutex<Tally>,
     /// An address has answered, or failed to.
     heard: Notify,
@@ -69,7 +74,9 @@ impl Poll {
             ends: vec![BTreeSet::new(); voices],
             is_over: false,
         };
+        let generation = client.0.confirmer.state.lock().generation;
         let poll = Self {
+            generation,
             client,
             began: Moment::ago(Duration::ZERO),
             tally: tally.into(),
@@ -84,6 +91,12 @@ impl Poll {
         }
         poll.tally.lock().is_over = true;
         timeout(AFTERWARDS, asking).await.ok();
+    }
+
+    /// There is none once a checkpoint has been trusted, since this poll may have weighed the memory that was replaced.
+    fn state(&self) -> Option<MutexGuard<'_, State>> {
+        let state = self.client.0.confirmer.state.lock();
+        (state.generation == self.generation).then_some(state)
     }
 
     async fn decide(&self) {
@@ -112,7 +125,7 @@ impl Poll {
         let has_listened =
             words().count() >= voices - (voices - 1) / 3 || tally.since.elapsed() >= GRACE;
 
-        let mut state = confirmer.state.lock();
+        let Some(mut state) = self.state() else { return true };
         let has_ended = epochs.closing().is_some() || state.over >= Some(latest);
         let is_confirmed = agreed >= needed && has_listened && !has_ended;
         let example = words().find_map(|word| match word {
@@ -232,15 +245,19 @@ impl Poll {
         if let Err(ProofError::OtherEnd(epoch)) = followed
             && epoch >= trusted
             && ends(epoch, agreed)?
+            && let Some(mut state) = self.state()
         {
             tracing::error!("{}", Failure::Deceived(epoch));
-            confirmer.state.lock().disputed = Some(epoch);
+            state.disputed = Some(epoch);
         }
         followed.map_err(Failure::Forged)?;
         let latest = epochs.latest().epoch();
         let is_news = confirmer.state.lock().over < Some(latest);
-        if is_news && ends(latest, others)? {
-            confirmer.state.lock().over = Some(latest);
+        if is_news
+            && ends(latest, others)?
+            && let Some(mut state) = self.state()
+        {
+            state.over = Some(latest);
         }
         Ok(())
     }

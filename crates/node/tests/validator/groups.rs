@@ -72,7 +72,8 @@ async fn a_group_of_holds_reports_a_rescue_and_then_its_result() {
     let [ordered, left_out] = [1, 2].map(|quantity| network.payment(quantity, 100_000));
     network.settle(0, &ordered).await;
     let offers = [offer(&ordered, 200), offer(&left_out, 200)];
-    let [first, second] = reports(&network, 1, "submissions?hold=true&timeout_ms=60000", offers).await;
+    let [first, second] =
+        reports(&network, 1, "submissions?hold=true&timeout_ms=60000", offers).await;
     assert!(ends_with_result_of(&first, &ordered) && !first.contains(&Ok(Fate::Pending)));
     assert!(ends_with_result_of(&second, &left_out) && second[0] == Ok(Fate::Pending));
 }
