@@ -1,0 +1,80 @@
+# The ordering thread's processor time
+
+**The problem.** At 40,000 transactions a second a validator took a quarter of a core, of which ordering had two fifths. So a hundred validators overloaded one machine.
+
+**The answer.** The thread's profile is flat. It pays for each wake-up, write, packet and batch, and mostly in cache misses, so fewer of them help and tuning hardly does.
+It now takes two thirds of what it did. **The aim was a half, and is missed.**
+
+## How it was measured
+
+*Quiet* figures are of `run scenarios/quayline-local.toml --validators 64 --accounts 100000 --seconds 12`, with the default build and fresh seeds, in turns on 32 EPYC cores that ran nothing else.
+Each variant ran three times. In the first round the host held the cores back during the runs that are marked (*).
+
+*Slowed* figures are of the same load on six busy Xeon cores, without link-time optimisation, and with [all clocks slowed](../experiments/cpu/dilate.c) four or five times. They are single runs, good to about 5, and say nothing of waits.
+
+All are millicores of one validator's ordering thread.
+
+## Each change by itself
+
+| Quiet | Ordering | Worst member's p99, ms | So the change gains |
+|---|---|---|---|
+| 9f4fade | 110 (*); 121; 122 | 6,496 (*); 1,152; 1,144 | |
+| **All changes,** with a tick of 10 ms and a batch every 48 | 88 (*); 80; 80 | 1,296 (*); 1,096; 1,112 | 41 |
+| but the old tick, of 3 ms | 96; 99; 94 | 1,096; 1,120; 1,112 | 13 to 16 |
+| but a tick of 16 ms | 80; 80; 75 | 1,120; 1,120; 1,120 | 2 to 5 more |
+| but a batch every 32 ms, as before | 92; 93; 89 | 1,096; 1,112; 1,104 | 7 to 11, and 2 on the disk |
+| but each certificate checked by itself | 85; 87; 83 | 1,120; 1,120; 1,104 | 1 to 5 |
+| but the old tick and the old batches | 110; 109; 105 | 1,096; 1,080; 1,072 | all others gain 13 |
+
+The lower gain allows for the other threads, which were up to a tenth slower in those runs. The waits left room, so the defaults are now a tick of 12 ms from 60 validators on, and a batch every 64 ms among 64, and every 100 from 82 on.
+In `forecast --members`, a batch every 64 ms instead of 32 costs the worst member 28 ms.
+
+**The links** changed in several small ways at once, which were not measured apart. The profile below shows where they tell.
+
+- A step of under 0.1 ms is timed by the steady clock, which saves a call into the kernel for each frame and each read.
+- A received packet gives its link a turn only if something is due. A path is worked out once for each report, and a link that is not slowed is inspected only when it has a new one.
+- A thread that is awake anyway takes a tick that is half due.
+- A parcel holds its frames, which all links share, and is copied straight into its datagrams. Parity is made only when it is sent. Packets are written and read in memory that is used again, so a parcel takes four or five allocations and a packet none.
+  QUIC still keeps a record of each.
+- A parcel's first shard is short, by as much as the vote and the report beside it take, and the middle ones are padded by about ten bytes. So a turn is one call, where it was two or three.
+- A connected socket is written to without an address, and peers that have used next to nothing simply take turns.
+
+**On real lines** the vote's copy now shares a packet with the parity, and longer batches make fewer parcels. With `--loss 0.1` a validator sent 3,419 and 3,438 packets and 3.03 MB a second, and then 3,089 and 3,116 and 2.72 MB.
+Ordering took 142 and 143, and then 102 and 100. Each parcel has the same protection as before. Without parity there are 2,100 packets and 1.95 MB, so most of its cost is still there:
+a parcel of two or three shards needs a whole one more, unless it waits for the next parcel, and that would make a loss dearer.
+
+**One product of pairings.** An endorsement rides with the next vote. If the same turn completes both quorums, [one product](../crates/protocol/src/bls/product.rs) checks both, in 1.2 ms where two took 2.3. Neither waits for the other. With injected
+delays that happened for two blocks in five, since each frame has a jitter of its own. In 94% of those, a quorum had signed both, which saves another Miller loop. The weight is a hash, and not a secret, so that the core stays deterministic.
+Clients and `audit` still use the library's own check.
+
+## The roofline, and what is left
+
+The least is reasoned, for 100 validators on an idle core of 2.6 GHz. The slowed runs' cores are about 1.7 times slower than that, which the last column allows for.
+
+| Part | The least that it needs each second | Least | Slowed, before | After | Times the least |
+|---|---|---|---|---|---|
+| BLS | five times two signatures and one product | 7 | 27 | 22 | 2 |
+| The kernel | 455 writes and reads, which is one for each peer and view | 4.5 | 21 | 14 | 2 |
+| QUIC and its cipher | 1,350 full packets | 2 | 17 | 14 | 4 |
+| Parcels, the hub, budgets and clocks | | 0.5 | 25 | 14 | 16 |
+| The core and the log | 900 signatures and 1,000 batches | 3 | 17 | 13 | 2.5 |
+| Decoding and ids | 1.6 MB, read once | 2 | 10 | 9 | 2.5 |
+| The allocator, copies, maps and the rest | | 0 | 36 | 24 | |
+| **All** | | **19** | **153** | **110** | **3.4** |
+
+The next gains are packets of 1,500 bytes where the path carries them, which is a sixth fewer, and one write for each view instead of two.
+
+## Two trade-offs
+
+**Longer batches while the validator waits for cores.** Once the thread waits for a core a third of the time, it seals a batch only every half round of votes, and at least every Δ/2. Among 48 validators on the equivalent of 12 cores, which they overload,
+ordering then took 72 instead of 83, and the other threads 4% less. The median wait was 3.5 s instead of 4.3. That is one run each. It costs nothing while there are cores to spare, so it is on.
+
+**A profile-guided build** is what `deploy/build-with-profile` makes. PGO
+
+## What lost
+
+- **Datagrams outside QUIC** saved 14 of a validator's 275 among 100, with slowed clocks. That is not worth nonces and a window against replays of our own. It is in [`experiments/cpu`](../experiments/cpu).
+- **Sending a batch to all only after two thirds of a round** of silence, and not one third, gained nothing in the quiet runs: 80 and 80 against 84, 86 and 80, with as many packets. The other rows of the table have it, and the code does not.
+- Far longer packets would be free on one machine, and of no use between continents. We did not build them.
+
+**A wrong guess.** The first profile was taken on cores that were full, where a thread is woken less often and does more each time. Beside it the changes seemed to gain nothing.
