@@ -3,7 +3,7 @@
 **The problem.** At 40,000 transactions a second a validator took a quarter of a core, of which ordering had two fifths. So a hundred validators overloaded one machine.
 
 **The answer.** The thread's profile is flat. It pays for each wake-up, write, packet and batch, and mostly in cache misses, so fewer of them help and tuning hardly does.
-It now takes two thirds of what it did. **The aim was a half, and is missed.**
+These changes took it to two thirds. With [deputies](../docs/protocol.md#deputies) and on a slower machine it takes three quarters. **The aim was a half, and is missed.**
 
 ## How it was measured
 
@@ -69,7 +69,15 @@ The next gains are packets of 1,500 bytes where the path carries them, which is 
 **Longer batches while the validator waits for cores.** Once the thread waits for a core a third of the time, it seals a batch only every half round of votes, and at least every Δ/2. Among 48 validators on the equivalent of 12 cores, which they overload,
 ordering then took 72 instead of 83, and the other threads 4% less. The median wait was 3.5 s instead of 4.3. That is one run each. It costs nothing while there are cores to spare, so it is on.
 
-**A profile-guided build** is what `deploy/build-with-profile` makes. PGO
+**A profile-guided build** is what `deploy/build-with-profile` makes. It trains on sixteen validators. These quiet runs were on another, slower machine, with the final periods, deputies, vector signatures and holds in groups.
+
+| Build | Ordering | All five threads | Worst member's p99, ms |
+|---|---|---|---|
+| 9f4fade | 138; 137; 140 | 362; 354; 363 | 1,936; 1,368; 1,576 |
+| The usual | 100; 102; 109 | 278; 281; 303 | 1,152; 1,144; 1,168 |
+| With a profile | 92; 97; 99 | 252; 266; 273 | 1,128; 1,152; 1,168 |
+
+So it gains 8%, and most in execution and the API. It stays a choice, since it compiles everything twice, needs another tool, and cannot be reproduced. We timed the lab's binary, which has the same libraries as `tallyrun`.
 
 ## What lost
 

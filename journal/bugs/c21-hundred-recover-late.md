@@ -57,6 +57,8 @@ The 100 were not run again.
 We also suspected that the core's loop keeps the links from their turn, but counted only about two of its rounds for each of theirs. A profile of those seconds shows no repeated verification. The ordering threads had
 47% of the time, and a fifth of all went to the system clearing fresh memory.
 
+**With deputies, and ordinary peers that never wait,** 100 validators on 32 quiet cores recovered from `partition --seconds 45` in 3,272 ms, and from `restart-all --seconds 30` in 6,280. Those are single runs.
+
 **The check from outside** [ran twice with 100 validators](../outside-check.md), and broke the 5 s both times, with 6.4 and 8.1 s. The cores were full. That they are the cause is not proved.
 
 **Tests.** `every_port_is_read_although_each_turn_has_time_for_few_and_those_never_run_dry`, which failed before its fix. The transcripts `a_leader_is_not_taken_for_silent_just_after_the_quorum_has_come_back`, `a_leader_that_has_timed_out_in_its_own_view_is_not_waited_for` and `a_view_is_left_at_once_when_too_few_can_still_vote_in_it`.

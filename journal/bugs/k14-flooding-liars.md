@@ -6,7 +6,7 @@ State: open, in part
 And 100 validators on one machine did not withstand 33 that sent false certificates.
 
 **Cause.** We traced it at 9f4fade with `liars --liars link-abuser --loss 0.1 --seed 3157554293`, sixteen validators on six busy cores. The worst member's p99 was 24 s. With the clocks
-slowed to a third, which gives every thread the time that it wants, it was 4.3 s, and no honest view failed. So it takes both the flood and a lack of cores.
+[slowed to a third](../ordering-cpu.md#how-it-was-measured), which gives every thread the time that it wants, it was 4.3 s, and no honest view failed. So it takes both the flood and a lack of cores.
 
 1. The budget let flooders have two thirds of a whole core, whatever the thread really got. So the machine was full, and every honest message waited for a core at each end.
 2. A flooder was read seconds late, until its link was given up, and then at once on the next link. That happened at another time at each validator. So a leader held batches that most voters lacked.
@@ -35,6 +35,18 @@ And only junk that no other validator can have caused is proof. A frame that is 
 | `link-abuser` | 40 | 2 times | 3,632, all from silent leaders in the first second | none |
 | `chatterer` | 16 | 3 times | 3,232 | none |
 | `chatterer`, without the rule for each other's lanes | 16 | not at all | **14,784** | 3 |
+
+Since then, a deputy leads in the place of a suspect, or of a peer that is cut off. These are single runs of `liars --validators 40 --loss 0.1 --seconds 20 --seed 81723` on 32 quiet EPYC cores.
+
+| Liars | Worst member's p99 at 9f4fade | With deputies |
+|---|---|---|
+| `false-certifier` | | 1,912 |
+| `costly` | 7,552 | 7,072 |
+| `withholder` | 2,672 | **3,072** |
+| `junk` | 3,280 | **3,808** |
+| mixed | 3,840 | **5,280** |
+
+The last three are worse by more than a tenth, and we have not found why. The later build also has a longer tick, holds in groups and wider windows, and so short a run varies much with its first leaders.
 
 The `chatterer` is new. It floods as the `link-abuser` does, but with true messages, so that the rules for a peer against which nothing is proven stay under test.
 

@@ -38,6 +38,8 @@ gave 9.0, 7.7 and 0.4 s. Loss of 10% or 30%, and jitter of up to 300 ms, gave 0.
 **Jitter passed for a queue that drains.** A trace showed the line in one test for the whole spell. The delay wavered between 825 and 975 ms, and any fall by 30 ms counted as draining. It must now fall by a fifth. After 8 s of that jitter, a new batch then takes
 0.4 and 1.9 s, and `a_busy_validator_s_new_batches_flow_within_seconds_of_a_spell_of_jitter` passes.
 
+In one run after that, `narrow-uplink` missed only its limit on the gap between commits, with 3,182 ms.
+
 Two cases are left, after which the rate rises as slowly as in E10. A spell of 2 to 5 s can end during its test, and so pass it, which gave up to 6.9 s. And reordering by 500 ms still gives up to 9.4 s. We have not shown that any of this is what `bad-day` met.
 
 ## Known issue
