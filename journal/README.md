@@ -97,7 +97,7 @@ does not have was measured on one of those.
 | [The links' rate](links-rate.md) | Every slowdown is a test, one rate serves the whole line, and XOR replaces Reed-Solomon. |
 | [Full lines](full-lines.md) | Only lost shards are sent again, a full line stays slowed, and admission follows its queue. |
 | [The links under attack](links-under-attack.md) | What a review found: a panic, answers that nobody rationed, and packets charged to the wrong peer. |
-| [The ordering thread's time](ordering-cpu.md) | Fewer wake-ups, writes and batches, and one product of pairings for two certificates. |
+| [The ordering thread's time](ordering-cpu.md) | Fewer wake-ups, writes and batches help, and tuning hardly does. |
 | [The links' CPU](links-cpu.md) | All sockets are read together on a tick, and batches ride with votes. |
 | [Processor time](processor-time.md) | Wake-ups cost more than work, so there are fewer. Why snapshots never ended at a million a second. |
 | [Upgrades](upgrades.md) | Validators declare on the ledger what they support, and a cargo feature supplies the release to rehearse with. |

@@ -43,9 +43,10 @@ In `forecast --members`, a batch every 64 ms instead of 32 costs the worst membe
 Ordering took 142 and 143, and then 102 and 100. Each parcel has the same protection as before. Without parity there are 2,100 packets and 1.95 MB, so most of its cost is still there:
 a parcel of two or three shards needs a whole one more, unless it waits for the next parcel, and that would make a loss dearer.
 
-**One product of pairings.** An endorsement rides with the next vote. If the same turn completes both quorums, [one product](../crates/protocol/src/bls/product.rs) checks both, in 1.2 ms where two took 2.3. Neither waits for the other. With injected
+**One product of pairings.** An endorsement rides with the next vote. If the same turn completes both quorums, one product checks both, in 1.2 ms where two took 2.3. Neither waits for the other. With injected
 delays that happened for two blocks in five, since each frame has a jitter of its own. In 94% of those, a quorum had signed both, which saves another Miller loop. The weight is a hash, and not a secret, so that the core stays deterministic.
-Clients and `audit` still use the library's own check.
+**It is not in the product yet,** although all figures of new builds on this page have it. With it every seed of the simulator plays differently, and seed 97 of `--epochs --growth --whole-machines`
+then met a fault elsewhere: a validator suspected a laggard that had asked for a lane of a later epoch. It is `joint-pairing` in [`experiments/cpu`](../experiments/cpu).
 
 ## The roofline, and what is left
 

@@ -46,7 +46,7 @@ Since then, a deputy leads in the place of a suspect, or of a peer that is cut o
 | `junk` | 3,280 | **3,808** |
 | mixed | 3,840 | **5,280** |
 
-The last three are worse by more than a tenth, and we have not found why. The later build also has a longer tick, holds in groups and wider windows, and so short a run varies much with its first leaders.
+`link-abuser` gave **3,680** in 12 s with slowed clocks, and under 2,100 for all members together from the second second on. The last three are worse by more than a tenth, and we have not found why. The later build also has a longer tick, holds in groups and wider windows, and so short a run varies much with its first leaders.
 
 The `chatterer` is new. It floods as the `link-abuser` does, but with true messages, so that the rules for a peer against which nothing is proven stay under test.
 
