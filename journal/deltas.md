@@ -13,7 +13,7 @@ each delta's patch for it. [Storage](../docs/storage.md#deltas) has the rules.
 |---|---|---|---|
 | Segments that changed | | The whole state | One block touches all of them |
 | A bit for each changed account, encoded when the delta is due | 26 to 54 ms, and 120 with portfolios | 40 to 85 MiB | A prototype. It also needs the tentative blocks undone and run again each time |
-| **A log of the values that each block wrote** | For the manifest alone | About 55 MiB, whatever accounts hold | Another thread drops the repeats, in 0.3 to 0.4 s: 0.05 cores |
+| **A log of the values that each block wrote** | For the manifest alone | About 30 MiB, whatever accounts hold | Another thread drops the repeats, in 0.3 to 0.4 s: 0.05 cores |
 
 Instructions log only their slots, and are encoded on all threads when the delta is due. Their values take over 100 bytes a write, and sharing their pages would make the next
 block copy every page that it touches, which took 1.3 s with 41 million pending.
@@ -28,9 +28,13 @@ reach the parser of patches. All validators have deltas at the same heights, so 
 
 ## Loading
 
-Loading the snapshot and then applying the deltas would hash everything twice, and wait for memory at each change. Patching a segment while it is in the cache does neither. With 56 deltas
-of 2.2 GB, the load took 8 s on five busy cores: 35% for decoding the snapshot, 16% for the patches, 13% for hashing and 13% for the system's clearing of pages.
+Loading the snapshot and then applying the deltas would hash everything twice, and wait for memory at each change. Patching a segment while it is in the cache does neither. With the deltas
+of 200 s, the load took 8 s on five busy cores: 35% for decoding the snapshot, 16% for the patches, 13% for hashing and 13% for the system's clearing of pages.
 Generating the genesis alone took 6 s there.
+
+**Both scenarios have so far missed their limits on time.** They have run only on five cores of a busy machine, which they shared with the load. `huge-restart` answered after 14 and 16 s, where 10 are allowed.
+In the second run the load took 11.6 s, and 10.7 s again from a cold cache. `large-join` stayed within 8,288 and 8,937 MiB, but answered after 57 s before the window below was widened, and after 61 s in a run that lacked the cores
+for its load. In that one no peer had finished its first snapshot, which took 80 s: a snapshot gets one turn of 3 MiB between two blocks, so it crawls while execution never rests. That run also left accepted envelopes without a proof.
 
 ## A new disk
 
