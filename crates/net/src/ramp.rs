@@ -48,6 +48,13 @@ impl Ramp {
         self.is_bursting = waiting > gentle * (2 * BURST).as_secs_f64();
     }
 
+    /// One frame can be such a burst, and must not wait until the queues are next measured.
+    pub(crate) fn expect_frame(&mut self, bytes: usize) {
+        if bytes as f64 > MOST_PER_PEER {
+            self.bytes_per_second = f64::INFINITY;
+        }
+    }
+
     pub(crate) fn charge(&mut self, bytes: usize, now: Instant) {
         self.pacer.charge((1e9 * bytes as f64 / self.bytes_per_second) as u64, now);
     }
