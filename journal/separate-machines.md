@@ -7,3 +7,16 @@
 
 The smallest network that answers them is that of the figures for 0.3.0: 100 machines of 2 cores in five sites, with the `continents` delays, packets of 1,500 bytes of which 0.1% are lost,
 and socket buffers of 4 MiB. Their traffic goes through tunnels that use the same two cores.
+
+**The results,** at 5a46c5f on virtual EPYC machines, with 40,000 transactions a second. One run each, of 25 s, or 60 s with restarts. There were 25M accounts, or 1M with liars. Times are in ms.
+
+| Case | Seed | Worst member's p99 | 0.3.0 | Also |
+|---|---|---|---|---|
+| Healthy | 1799428925 | 1,216 | 1,296 | A validator takes 0.28 cores, where it took 0.40. It sends 4,239 packets and 3.2 MB a second, where it sent 4,341 and 3.6 |
+| 33 go silent | 1799428993 | 1,968 | 2,784 | **The worst second took 2,096, a miss** (2,992). No view failed. One machine left no findings, for a reason that we did not record, so the lab's checks are void |
+| All restart, twice | 1799429068 | 13,824 | 13,120 | **Commits again after 6,248 and 8,463, a miss** (5,316 and 7,267) |
+| 33 liars, mixed | 1799429173 | **4,576, a miss** | 3,456 | Four views failed |
+| 33 `false-certifier`s | 1799429241 | 2,096 | 4,064 | No view failed |
+
+The link abusers were left out, since the lab's abuser of that commit aborts on a padded datagram. No run with whole records broke a promise of safety.
+In the second restart, one log shows a vote after 1.6 s, but the genesis took 4.3 s to build, and the replay 4.8 s more. No snapshot had been saved yet: the first took 9.5 s to write, and came later.
