@@ -30,6 +30,7 @@ does not have was measured on one of those.
 | [Deputies](deputies.md) | A leader that is away is replaced within its own view, and the rules of absence go. |
 | [A measured Δ](measured-delay.md) | The timers follow the round trip to a quorum, and have no memory for liars to fill. |
 | [Fetching blocks](fetching-blocks.md) | One type, one walk by hash and a sliding window. What is left is a pairing for each block, and two round trips for each epoch. |
+| [Surveys in the core](core-surveys.md) | A poll looks only at the peers and lanes that have changed. |
 | [What each rule of liveness is worth](rules-of-liveness.md) | Each has a transcript that fails without it. Late starters, extra turns, clocks, dead leaders in a row, and why a recovery can still take over 5 s. |
 | [Terms](terms.md) | The leader changes in every view, although one that stays for 100 s would cost slow liars more. |
 | [One budget for each peer](peer-budget.md) | A peer pays in measured time for all that it causes. |

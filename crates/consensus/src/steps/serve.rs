@@ -51,7 +51,9 @@ impl Consensus {
     ) -> Result<(), Misbehaviour> {
         let lanes = self.committee.seats();
         if ranges.len() > lanes || ranges.iter().any(|range| range.lane.index() >= lanes) {
-            return Err(Misbehaviour::Malformed);
+            // One that fetches ahead may name the lanes of a later epoch, in which we were before we lost a disk.
+            let may_be_behind = self.ended.is_some() || self.startup.answer_from().is_none();
+            return if may_be_behind { Ok(()) } else { Err(Misbehaviour::Malformed) };
         }
         self.await_vote(from, self.now);
         let (mut held, mut room) = (Vec::new(), self.parameters.max_block_work);

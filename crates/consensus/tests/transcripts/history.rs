@@ -83,3 +83,12 @@ fn a_peer_that_asks_for_old_blocks_is_shown_as_catching_up_until_it_votes() {
     s.hear(ASKER, s.vote(ASKER, &s.tip));
     assert!(!is_catching_up(&s));
 }
+
+#[test]
+fn a_request_for_an_unknown_lane_is_no_offence_while_we_may_be_in_an_old_epoch() {
+    let range = BatchRange { lane: ValidatorId(6), after: 0, tip: Tip::START };
+    for (mut s, suspects) in [(Stage::starting(), vec![]), (Stage::new(), vec![ASKER])] {
+        s.hear(ASKER, Message::FetchBatches(vec![range]));
+        assert_eq!(s.suspects(), suspects);
+    }
+}
