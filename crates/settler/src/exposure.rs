@@ -14,7 +14,7 @@ use tallyrun_protocol::{AssetId, Obligation, PartyId, Timestamp};
 /// A net is lopsided if one of its legs is worth this share less than the other, or more.
 const TOLERANCE: f64 = 0.1;
 /// With fewer, two members that trade with each other through a house would set the median.
-const LEAST_PAIRS: usize = 5;
+const LEAST_VOTES: usize = 5;
 
 /// Two members, the lower first, and a currency.
 pub(crate) type Pair = (PartyId, PartyId, AssetId);
@@ -33,7 +33,8 @@ fn is_an_exchange(net: &Obligation) -> bool {
     net.quantity.signum() * net.cash.signum() > 0
 }
 
-/// The ledger knows no prices, so each is the median of what the pairs of members pay in one date's nets.
+/// The ledger knows no prices, so each is a median of one date's nets. They are those of the member with the
+/// most counterparties, which is the house if there is one, and each counterparty has one vote.
 #[derive(Default)]
 pub(crate) struct Prices(HashMap<Market, f64>);
 
@@ -41,16 +42,20 @@ impl Prices {
     /// A price stays as it was first found, since the nets that are left in the end are the odd ones.
     pub(crate) fn learn<'a>(&mut self, nets: impl Iterator<Item = &'a Obligation>) {
         let mut markets = HashSet::default();
-        let mut votes = HashMap::<Market, HashMap<Pair, f64>>::default();
+        let mut votes = HashMap::<(Market, PartyId), HashMap<PartyId, f64>>::default();
         for net in nets {
             markets.insert(market_of(net));
             if is_an_exchange(net) && !self.0.contains_key(&market_of(net)) {
-                let price = net.cash as f64 / net.quantity as f64;
-                votes.entry(market_of(net)).or_default().insert(pair_of(net), price);
+                let (price, [low, high]) = (net.cash as f64 / net.quantity as f64, net.sides());
+                for (own, other) in [(low, high), (high, low)] {
+                    votes.entry((market_of(net), own.member)).or_default().insert(other.member, price);
+                }
             }
         }
         self.0.retain(|market, _| markets.contains(market));
-        for (market, votes) in votes.into_iter().filter(|(_, votes)| votes.len() >= LEAST_PAIRS) {
+        let mut polls = Vec::from_iter(votes.into_iter().filter(|(_, votes)| votes.len() >= LEAST_VOTES));
+        polls.sort_by_key(|(_, votes)| votes.len());
+        for ((market, _), votes) in polls {
             let mut prices = Vec::from_iter(votes.into_values());
             prices.sort_unstable_by(f64::total_cmp);
             self.0.insert(market, prices[prices.len() / 2]);

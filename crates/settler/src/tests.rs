@@ -1,4 +1,4 @@
-//! The planner against a few lines that stand for the ledger. `crates/cli/tests` runs the whole on validators.
+//! The planner against a few lines that stand for the ledger. `tests/test_clearing_day.py` runs the whole on validators.
 
 use std::collections::BTreeMap;
 
@@ -159,6 +159,19 @@ fn a_member_is_paid_its_gains_only_together_with_its_losses() {
             assert_eq!(day.due.len() as u64, others + if mark == Mark::None { 0 } else { 2 });
         }
     }
+}
+
+#[test]
+fn two_members_cannot_set_a_price_by_also_trading_with_each_other() {
+    let mut day = Day::with(&[(HOUSE, 0, 5_000_000), (0, 1, 1)]);
+    day.net((0, HOUSE), 1, 1, 1_000_000);
+    day.net((0, HOUSE), 2, 0, -1_000_000).low.mark = Mark::Stopped;
+    for route in [(0, 1), (HOUSE, 1)] {
+        day.net(route, 1, 1, 1_000_000).low.mark = Mark::Stopped;
+    }
+    (2..4).for_each(|seller| _ = day.net((seller, HOUSE), 1, 10, 10_000));
+    day.settle();
+    assert_eq!(day.balance(0, 0), 0);
 }
 
 #[test]
