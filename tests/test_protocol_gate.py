@@ -12,7 +12,7 @@ import urllib.request
 import pytest
 
 import tallyrun as t
-from devnet import BINARIES, PATIENCE, TALLYRUN, Devnet, eventually
+from devnet import BINARIES, PATIENCE, ROOT, TALLYRUN, Devnet, eventually
 from tallyrun.envelope import Content
 
 NEXT = BINARIES / "tallyrun-next"
@@ -154,3 +154,22 @@ def test_a_later_kind_is_malformed_for_every_release_until_the_raise_and_in_hist
     audit = subprocess.run([NEXT, "audit", "--json", "--config", config], capture_output=True)
     assert audit.returncode == 0, audit.stderr
     assert json.loads(audit.stdout)["certified"] > last_old_height
+
+
+def test_under_protocol_1_the_first_release_comes_to_the_same_of_each_kind_that_2_adds(tmp_path):
+    old = subprocess.check_output([ROOT / "tests/old-network/build-old-release"], text=True).strip()
+    if not old:
+        pytest.skip("git does not have release 0.3.0")
+    with Devnet(tmp_path, "--accounts", "1000", "--protocol", "1") as network:
+        network.kill(SMUGGLER)
+        network.start_in_lab(SMUGGLER, "--liar", "smuggler", "--gang", str(SMUGGLER))
+        # By then each of the five kinds has come in each of the three sorts.
+        eventually(lambda: min(gain(network, OLD, it) for it in BESIDE) >= 5)
+        assert gain(network, OLD, FENCE) == 0
+        height = certified_height(network, OLD)
+        eventually(lambda: certified_height(network, OLD) > height + 20)
+    # Without the settings that it does not know.
+    config = tmp_path / f"validator-{OLD}/config.toml"
+    config.write_text(config.read_text().partition("start_wait_ms")[0])
+    audit = subprocess.check_output([f"{old}/tallyrun", "audit", "--json", "--config", config])
+    assert json.loads(audit)["certified"] >= height

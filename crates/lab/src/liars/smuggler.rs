@@ -1,13 +1,11 @@
-//! Puts envelopes into its lane that only the made-up protocol version of rehearsals has.
+//! Puts envelopes into its lane that only the next protocol version has: 2, or else the made-up one of rehearsals.
 //!
 //! Until the network has been raised to that, every release must step over them alike. Each travels beside
 //! a true payment, which is lost if a release takes its neighbour for a reason to drop the batch.
 
 use bytes::Bytes;
 use rand::RngExt;
-use tallyrun_protocol::{
-    AccountId, AssetId, Content, Digest, Entry, Transaction, codec, development,
-};
+use tallyrun_protocol::*;
 
 use super::{Lie, Rogue};
 
@@ -48,7 +46,11 @@ impl Lie for Smuggler {
             Sort::WellSigned | Sort::Forged => 1,
             Sort::Laborious => 100,
         };
-        let mut entries = vec![transfer(FENCE, 0); made_up];
+        let later = match rogue.committee.record().protocol {
+            1 => Entry::new(of_protocol_2(self.sent, rogue.now.wall + LIFETIME_MS)),
+            _ => transfer(FENCE, 0),
+        };
+        let mut entries = vec![later; made_up];
         entries.push(transfer(FENCE, 1));
         let smuggled = content(rogue, entries);
         let signed = match sort {
@@ -57,6 +59,23 @@ impl Lie for Smuggler {
         };
         let payment = content(rogue, vec![transfer(AccountId(sort as u64), 1)]);
         vec![envelope(&smuggled, signed), envelope(&payment, payment.id())]
+    }
+}
+
+/// Each kind in turn. All are well-formed there.
+fn of_protocol_2(nth: usize, settle_at: Timestamp) -> Transaction {
+    let (member, venue, obligation) = (development::member_of(PAYER), development::VENUE, Digest::ZERO);
+    let (asset, quantity, currency, cash) = (AssetId(1), 1, AssetId::CASH, 1);
+    let instruction = Instruction {
+        member, side: Side::Deliver, account: PAYER, counterparty: PartyId(1), asset, quantity, cash,
+        trade: TradeId::dated("T", settle_at).expect("it is short"), valid_until: settle_at, hold: false,
+    };
+    match nth % 5 {
+        0 => Transaction::Book(Booking { from: PAYER, to: FENCE, asset, quantity, currency, cash, settle_at }.into()),
+        1 => Transaction::Settle(SettlementSet::all_of([obligation])),
+        2 => Transaction::Waive(Waiver { member, obligation, mark: NewMark::Stopped }.into()),
+        3 => Transaction::Appoint(Appointment { member, venue, books: true, settles: true, currency }),
+        _ => Transaction::InstructDated(instruction.dated(Dated::on(settle_at)).into()),
     }
 }
 
