@@ -35,3 +35,24 @@ The design was attacked twice before its bytes were fixed. Each row is a test in
 | Three bookings of 2^64-1 each way overflow every reader's sums | Amounts owed have 128 bits, and all debits come before any credit |
 
 One objection stands. A stop is also a waiver, so a member that stops a net into which a thief has booked gives up the honest trades in it. If it were none, a member could block a trade for 90 days and then still collect it.
+
+## Measured
+
+`tallyrun-lab state --workload booked --envelope 100` peaked at 531 MiB after 10 million booked trades (`--seconds 250`), and at 533 MiB after 60 million. That is the state alone, with a million accounts, which begin at 100 MiB.
+
+The rest is at 5a46c5f, on five cores of a Xeon with a load average of 15 to 47 from other work.
+
+`tallyrun-lab exec --workload booked --threads 5` executed 964,000 and 883,000 a second, each transaction once, against 275,000 and 293,000 serially. The aim is a million on eight threads, which has not been run.
+`--workload market --transactions 1000000 --threads 4` gave 1.37 to 1.52 million in three runs, and 1.21 to 1.39 million in alternating runs of a build from before the obligations, which also lacked other changes.
+
+`tallyrun-lab costs --rounds 3` holds the prices against [the yardstick of work](work.md). The dearest old kind comes to 2.46 times that.
+
+| Kind | Work | Its worst case, times the yardstick |
+|---|---|---|
+| `instruct_dated` | 80 | 1.13 |
+| `book` | 64 | 1.11 |
+| A leg of a `settle` | 256 | 0.44 |
+| `waive` | 256 | 0.15 |
+| `appoint` | 32 | 0.15 |
+
+A leg and a waiver pay mostly for the room of their two events. One settler is still [too slow for a million nets](bugs/l15-slow-settler.md).

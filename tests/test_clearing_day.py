@@ -164,6 +164,23 @@ def test_on_a_day_of_scarce_funds_nearly_all_settles_in_few_legs(desk, day, full
     assert by_asset(day.holdings()) == by_asset(morning) + by_asset(afternoon)
 
 
+def test_the_others_settle_while_the_largest_payer_is_suspended(desk, day):
+    # It is one of the busiest members, and the house cannot pass on what that does not deliver. So
+    # no plan gets 89% of the small day. A model of the planner gets 69% to 78%, by chance.
+    least_share = 0.69
+    payer = max(range(len(day.accounts)), key=lambda it: day.net[day.accounts[it], t.CASH])
+    desk.fund(day.funds())
+    day.book()
+    desk.run(f"govern suspend member-{payer}")
+    day.wait_for_the_date()
+    with desk.settler():
+        day.wait_until_the_settler_rests()
+        print(f"{day.share_settled(but_for=payer):.2%} of the others' value")
+        eventually(lambda: day.share_settled(but_for=payer) >= least_share)
+    assert by_asset(day.holdings()) == by_asset(day.funds())
+    assert "counterparty is suspended" in desk.run(f"obligations {HOUSE} --due --limit 2000")
+
+
 def test_the_house_pays_no_gain_to_a_member_that_leaves_its_loss_unfunded(desk):
     (member, house), date = desk.empty_accounts(1, HOUSE), in_seconds(4)
     desk.fund({(house, t.CASH): 10**9, (member, 1): 1})
