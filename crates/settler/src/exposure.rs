@@ -48,12 +48,16 @@ impl Prices {
             if is_an_exchange(net) && !self.0.contains_key(&market_of(net)) {
                 let (price, [low, high]) = (net.cash as f64 / net.quantity as f64, net.sides());
                 for (own, other) in [(low, high), (high, low)] {
-                    votes.entry((market_of(net), own.member)).or_default().insert(other.member, price);
+                    votes
+                        .entry((market_of(net), own.member))
+                        .or_default()
+                        .insert(other.member, price);
                 }
             }
         }
         self.0.retain(|market, _| markets.contains(market));
-        let mut polls = Vec::from_iter(votes.into_iter().filter(|(_, votes)| votes.len() >= LEAST_VOTES));
+        let mut polls =
+            Vec::from_iter(votes.into_iter().filter(|(_, votes)| votes.len() >= LEAST_VOTES));
         polls.sort_by_key(|(_, votes)| votes.len());
         for ((market, _), votes) in polls {
             let mut prices = Vec::from_iter(votes.into_values());

@@ -64,17 +64,34 @@ impl Lie for Smuggler {
 
 /// Each kind in turn. All are well-formed there.
 fn of_protocol_2(nth: usize, settle_at: Timestamp) -> Transaction {
-    let (member, venue, obligation) = (development::member_of(PAYER), development::VENUE, Digest::ZERO);
+    let (member, venue, obligation) =
+        (development::member_of(PAYER), development::VENUE, Digest::ZERO);
     let (asset, quantity, currency, cash) = (AssetId(1), 1, AssetId::CASH, 1);
     let instruction = Instruction {
-        member, side: Side::Deliver, account: PAYER, counterparty: PartyId(1), asset, quantity, cash,
-        trade: TradeId::dated("T", settle_at).expect("it is short"), valid_until: settle_at, hold: false,
+        member,
+        side: Side::Deliver,
+        account: PAYER,
+        counterparty: PartyId(1),
+        asset,
+        quantity,
+        cash,
+        trade: TradeId::dated("T", settle_at).expect("it is short"),
+        valid_until: settle_at,
+        hold: false,
     };
     match nth % 5 {
-        0 => Transaction::Book(Booking { from: PAYER, to: FENCE, asset, quantity, currency, cash, settle_at }.into()),
+        0 => Transaction::Book(
+            Booking { from: PAYER, to: FENCE, asset, quantity, currency, cash, settle_at }.into(),
+        ),
         1 => Transaction::Settle(SettlementSet::all_of([obligation])),
         2 => Transaction::Waive(Waiver { member, obligation, mark: NewMark::Stopped }.into()),
-        3 => Transaction::Appoint(Appointment { member, venue, books: true, settles: true, currency }),
+        3 => Transaction::Appoint(Appointment {
+            member,
+            venue,
+            books: true,
+            settles: true,
+            currency,
+        }),
         _ => Transaction::InstructDated(instruction.dated(Dated::on(settle_at)).into()),
     }
 }
