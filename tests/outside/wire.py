@@ -1,14 +1,19 @@
 """The bytes that clients send and get, from docs/wire.md alone."""
-import json, re, struct
+import collections, json, re, struct
 
 from blake3 import blake3
 
 INSTRUCT, CANCEL, OPEN, FREEZE, UNFREEZE, PROPOSE, ROTATE, GRANT, REVOKE, RECOVERY, REPLACE, DECLARE, LINKED = 3, 4, 5, 6, 7, 11, 12, 13, 14, 17, 18, 19, 64  # a row is (kind + LINKED, fields...)
+BOOK, SETTLE, WAIVE, APPOINT, DATED = range(20, 25)
+VENUES = (100, 102)  # the genesis's, and one that the runs with obligations admit
+CHANGES = "due settled marked waived lapsed".split()
+Dated = collections.namedtuple("Dated", "member side account counterparty asset quantity cash trade valid_until hold reference settle_at currency net whole revision")
 QUOTAS, DAY = "accounts holdings assets instructions work_per_day".split(), 86_400_000
 OUTCOMES = """settled unknown_account unknown_asset unauthorized frozen insufficient_securities insufficient_cash linked_failure unknown_party key_in_use
 symbol_in_use supply_exceeded ledger_full pending suspended unknown_motion accounts_quota holdings_quota assets_quota work_quota motions_quota duplicate_instruction
 unknown_instruction validity_ended mismatch_side mismatch_asset mismatch_quantity mismatch_cash instructions_quota mandate_exceeded unknown_validator name_in_use
-too_many_changes unsound_parameters unsupported_protocol too_soon unsound_governors sent_too_late too_far_ahead""".split()
+too_many_changes unsound_parameters unsupported_protocol too_soon unsound_governors sent_too_late too_far_ahead matched mismatch_currency mismatch_date net_closed
+unknown_obligation not_due bad_part obligation_taken already_marked no_mandate not_marked""".split()
 CODE, PARAMETERS = {name: chr(48 + at) for at, name in enumerate(OUTCOMES)}, "horizon_ms max_skew_ms max_block_work max_lane_work max_uncertified_work".split()
 POOL = [1000 * k + 300 + member for k in range(4) for member in range(6)]  # the accounts of the instructions, which trade only among themselves
 
@@ -30,12 +35,29 @@ def hexes(it, *names): return b"".join(bytes.fromhex(it[name]) for name in names
 def entry(row):
     kind, rest = row[0] % LINKED, row[1:]
     if kind == INSTRUCT: return fields(rest[10], row[0] // LINKED, kind, instruction_bytes(rest))
+    if kind == DATED: return fields(rest[10], row[0] // LINKED, kind, sized(dated_bytes(rest)))
+    if kind >= BOOK: return uv(0, row[0] // LINKED, kind) + sized(clearing_bytes(kind, rest))
     return uv(0, row[0] // LINKED, kind) + (bytes.fromhex(rest[0]) if kind >= PROPOSE else fields(*rest[:(4, 5, 3)[kind] if kind < 3 else None]))
 
 def option(it): return uv(0) if it is None else uv(1, it)
 def instruction_bytes(it): return fields(*it[:10])  # here an instruction has an eleventh field, its entry's reference
 def date_of(trade): return int(trade[-13:]) if re.search(r"@[0-9]{13}$", trade) else None
-def instruction_id(it): return H(b"instruction", instruction_bytes(it)).hex()
+def instruction_id(it): return (H(b"dated-instruction", dated_bytes(it)) if is_dated(it) else H(b"instruction", instruction_bytes(it))).hex()
+
+def sized(data): return uv(len(data)) + data
+def zigzag(n): return 2 * n if n >= 0 else -2 * n - 1
+def is_dated(instruction): return len(instruction) == len(Dated._fields)
+def dated_bytes(it): return instruction_bytes(it) + uv(*it[11:15]) + bytes([it[15]])
+def net_id(a, b, asset, currency, settle_at): return H(b"net", uv(min(a, b), max(a, b), asset, currency, settle_at)).hex()
+def own_id(a, b, trade): return H(b"obligation", fields(min(a, b), max(a, b), trade)).hex()
+def end_id(obligation, member): return H(b"obligation-end", bytes.fromhex(obligation) + uv(member)).hex()
+def events_of(notice): return notice[3] if len(notice) > 3 else []
+
+def clearing_bytes(kind, rest):
+    if kind == SETTLE: return uv(len(rest[0])) + b"".join(bytes.fromhex(id) + uv(part) for id, part in rest[0])
+    if kind != WAIVE: return uv(*rest)
+    member, id, mark, quantity, cash, last = rest
+    return fields(member, bytes.fromhex(id), mark) + uv(zigzag(quantity), zigzag(cash), last) * (mark == 1)
 
 def network_id(g):
     def many(items, each): return uv(len(items)) + b"".join(map(each, items))
@@ -96,9 +118,10 @@ class Wire:
     def option(s): return s.int() if s.int() else None
     def instruction(s): return [s.int() for _ in range(7)] + [s.text(), s.int(), s.int(), s.text()]
     def envelope(s):
-        """One that the command line has made of a bulk file's payments."""
+        """One that the command line has made of a bulk file's payments, or a settler's."""
         def entry():
             reference, flags, kind = s.text(), s.int(), s.int()
+            if kind == SETTLE: return reference, (kind + LINKED * flags, s.sized(lambda: s.many(lambda: [s.take(32).hex(), s.int()])))
             return reference, (kind + LINKED * flags, *([s.int() for _ in range((4, 5, 3)[kind])] + [0, 0])[:5])
         _, expiry, at, _, signers, entries = s.take(32), s.int(), s.i, s.int(), s.many(lambda: s.take(32)), s.many(entry)
         return dict(id=H(b"envelope", s.d[:at] + H(b"body", s.d[at:s.i])).hex(), expiry=expiry, size=len(s.d), references=[it for it, _ in entries], rows=[it for _, it in entries]), signers
@@ -106,7 +129,27 @@ class Wire:
     def notice(s):
         def ending(): return [s.instruction(), [tag := s.int(), *(s.int() for _ in range(2 - tag))]]
         at, notice = s.i, [s.int(), s.int(), s.many(ending)]
+        if not notice[2]: notice.append(s.many(s.event))
         return notice, H(b"notice", s.d[at:s.i])
+    def sized(s, item):
+        length, at, it = s.int(), s.i, item()
+        s.sound &= s.i == at + length
+        return it
+    def signed(s): return ~(n >> 1) if (n := s.int()) & 1 else n >> 1
+    def obligation(s):
+        id, sides = s.take(32).hex(), [[s.int() for _ in range(3)] for _ in range(2)]
+        accounts, members, marks = map(list, zip(*sides))
+        return dict(id=id, accounts=accounts, members=members, marks=marks, asset=s.int(), currency=s.int(), settle_at=s.int(), quantity=s.signed(), cash=s.signed(), trades=s.int(), whole=s.int(),
+                    trade=s.text() if s.int() else None, due_since=s.option())
+    def event(s):
+        def what():
+            if not s.int(): return dict(change=CHANGES[s.int()], obligation=s.obligation())
+            end = [["matched", "replaced", "cancelled", "expired"][tag := s.int()], *([] if tag else [s.int(), s.int()])]
+            return dict(end=end, instruction=[*(s.int() for _ in range(7)), s.text(), s.int(), s.int(), event["reference"], *(s.int() for _ in range(4)), s.take(1)[0]])
+        event = dict(index=s.option(), postings=s.many(lambda: [s.int(), s.option(), s.int(), s.signed()]), reference=s.text())
+        return event | s.sized(what)
+    def obligations(s): return dict(a="obligations", listed=s.many(lambda: [[s.int(), s.int(), s.int()], s.obligation(), s.text(), s.text()]))
+    def appointments(s): return dict(a="appointments", listed=s.many(lambda: [s.int() for _ in range(5)]))
     def certified_notice(s): notice, leaf = s.notice(); return dict(s.proof("results", s.path(leaf)), notice=notice)
     def notices(s): return dict(a="notices", notices=s.many(s.certified_notice))
     def ending(s): return dict(a="ending", notices=s.many(s.certified_notice))
