@@ -114,7 +114,7 @@ class Desk:
     def date(s):
         """Mostly one of a few seconds just ahead, so that trades meet in nets and some come too late."""
         soon = (int(time.time()) // 3 + s.pick.choice([0, 1, 1, 1, 2, 2, 2, 2, 3])) * 3000
-        return soon + s.pick.choice([0] * 60 + [30 * DAY, 32 * DAY, 401 * DAY])
+        return s.pick.choice([soon] * 60 + [soon + 30 * DAY, soon + 32 * DAY, soon + 401 * DAY, 0, 2**64 - 2])
 
     def terms(s, seller):
         """The asset, the quantity, the currency and the cash."""
@@ -184,7 +184,7 @@ class Desk:
         if s.pick.random() < .1:
             currency, cash = asset, 0
         net, whole = s.pick.choice([(0, 0), (0, 0), (0, 1), (1, 0)])
-        until = int((time.time() + s.pick.uniform(1, 8)) * 1000)
+        until = int((time.time() + s.pick.uniform(1, 8)) * 1000) if s.pick.random() < .97 else 2**64 - 1000
         first = Dated(seller % 100, 0, seller, buyer % 100, asset, quantity, cash, s.name(s.pick.uniform(1, 6)), until, 0, s.pick.choice(["", "~" * 35]), s.date(), currency, net, whole, 1)
         s.sides.append(s.pick.sample([first, s.opposite(first, buyer)], 2))
         return s.sides[-1]
