@@ -81,7 +81,7 @@ No fault was found, but a gap in the tests: with coefficients of only 32 bits, t
 ## Instructions in flat pages
 
 Only read: the bounds by which the overdue are found, the lists while a block is undone, the table of slots, and the hashed form against the old. Nothing was found that changes a root or an answer. But each write to a page's last slot copied the page twice,
-and amendments would have let one member cause 100,000 of those in a block.
+and amendments would have let one member cause 100,000 of those in a block. That is mended.
 
 ## Deputies, and Δ from the links
 
@@ -92,6 +92,31 @@ Liars that all decline keep a validator that restarts from being excused, which 
 
 Only read. Each cut renewed the memory of the offence, so one slip would have cut a validator with a heavy lane off for ever. And a cut went on while the quorum needed that validator.
 No way was found to make an honest peer pass on something that gets it cut off.
+
+## Deltas, and packed history
+
+No false state can come of a delta, since each chunk meets a certified root. But a page of seen envelopes was known by 64 bits of a digest whose input a member chooses. Two such pages that collide
+would have made every honest validator serve a false chunk, so that no empty disk could join. The key is now longer. A liar could also have a snapshot opened anew for each request, and three parsers had no fuzzer.
+Both are mended. The packing of notices was only read. The schedule `deltas` of the check from outside restarts from deltas that are whole, torn and damaged.
+
+## Obligations, as built
+
+A model that was written from the documents alone agrees with the ledger on outcomes, events and lists, also under quotas, suspensions and changes of epoch. The settler took a median over *pairs* of members
+as a price, and two members had three of the five votes that it needed. Bulk files that are cut inside a new column are refused.
+
+## Groups, and Python over Rust
+
+The table of refusals gives the answers of the code that it replaces. But the second report of a group could be a refusal of an envelope that had been taken, since it did not pass that table. That is mended.
+Each Python test that was removed has a successor in Rust, by reading.
+
+## Windows by time, and a spread burst
+
+Nothing was found that loses an envelope or gives a false verdict. The most work that may be on its way became as much as `max_uncertified_work`, and follows a validator's own speed. So beside f+1 slow
+validators, a fast one may refuse only when blocks must already be empty. And a peer that keeps asking for history switches the ramp off. Neither was tried.
+
+## One walk by hash, and fetching ahead
+
+Only read. A page of a later epoch is kept only if it ends in the proven closing block, and is then checked like any answer. A false certificate in it is held against its own sender.
 
 ## Promises 90 to 102 of the check from outside
 
@@ -104,8 +129,8 @@ All by reading their differences, unless a run is named.
 
 | What | Verdict |
 |---|---|
-| `scenarios/`, `formats/protocol-1` | Unchanged |
-| `.ci/seeds` | One line more, and none changed |
+| The old files of `scenarios/` and `formats/protocol-1` | Unchanged |
+| `.ci/seeds` | Stricter: more lines, and two expected failures must now pass |
 | The simulator | As strict. 65 seeds of plain, `--epochs` and `--growth` give the digests of 0.3.0. Doubts and confirmations exist only with `--whole-machines` |
 | The model checker's `small.rs`, the weakened rules | The old cases are as they were, with new ones beside them |
 | `founders.rs` | As strict. Three second chains now begin with a false `confirm`, and assert what they did. C15's expected failure is a real test |
@@ -119,6 +144,13 @@ All by reading their differences, unless a run is named.
 | `test_runbooks.py`, three of four disks lost | Stricter: all copies start together, and must wait |
 | The command line's and Java's tests | As strict: new flags, statuses and `free` |
 | `.ci/run` | Drops nothing. The outside check now runs beside other stages, on cores of its own, so watch for inconclusive runs, which count as skipped |
+| The transcripts and clusters, for deputies and measured timers | As strict. Their liars also send beats, so that they are not simply passed over |
+| The simulator's governors | As strict: they wait for a height, and not for a time |
+| `bare_pages.rs`, `retired.rs`, `catching_up.rs` | As strict. Their peers answer several requests at once, and every other answer is still lost. A laggard of 20 minutes is now a real test |
+| A lost disk on a long chain, in `simulator.rs` | **Weaker** in de85104: three seeds, where it searched a thousand |
+| The links' flood, and the `link-abuser` | As strict |
+| The client's `aftermath.rs`, and the lab's liars about envelopes | As strict: the same loads and limits, and they lie in groups too |
+| The client's `load.txt` and `silence.txt`, and the share of a full lane | As strict, for the new rules |
 
 ## What the fixes cost
 
