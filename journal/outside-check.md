@@ -2,6 +2,22 @@
 
 [The check](../tests/outside/README.md) has been run ten times. This page has the last three runs, and [the earlier ones](#the-earlier-runs) in brief.
 
+## The schedules for obligations, deltas, deputies, groups and bursts
+
+These nine of the 78 runs were made on CI's release build of 5a46c5f. Each had only two cores, on a crowded machine. None had a violation, and all ten planted faults were caught, among them a double settlement.
+
+| Run | Seed | First verdict | Again, with the same seed |
+|---|---|---|---|
+| `clearing` | 55320363, 126730876, 159853400 | Clean | |
+| `clearing` | 277880307 | Inconclusive: unanswered requests on saturated cores | |
+| `grouped` | 277880304 | The same, and 5.4 s without a result | Clean |
+| `export --clearing` | 277880310 | Inconclusive: one unanswered request on saturated cores | |
+| `deltas --clearing` | 277880311 | Inconclusive: funded trades were left, on saturated cores | Inconclusive: no validator fetched a snapshot |
+| `deltas`, `deputies -n 10`, `quotas --clearing`, `suspensions --clearing --churn`, `spread` | 277880235 plus each one's place | Clean | |
+
+**The trades that were left are unexplained.** Eight were still due 11 s after all validators were back from a power cut, and one had been due for 45 s of repeated cuts. The settler had printed nothing for 14 s.
+It may have been waiting for one envelope's fate, since a round waits for all of its own.
+
 ## The tenth run
 
 It was on the release build and the jars that CI had made of 19e02f8, with a fresh seed, and took 21 minutes on 32 idle cores. Seven schedules about old disks and restarts then ran with two more fresh seeds, on 16 cores each:

@@ -102,7 +102,7 @@ Both are mended. The packing of notices was only read. The schedule `deltas` of 
 ## Obligations, as built
 
 A model that was written from the documents alone agrees with the ledger on outcomes, events and lists, also under quotas, suspensions and changes of epoch. The settler took a median over *pairs* of members
-as a price, and two members had three of the five votes that it needed. Bulk files that are cut inside a new column are refused.
+as a price, and two members had three of the five votes that it needed. Each counterparty now has one. Bulk files that are cut inside a new column are refused.
 
 ## Groups, and Python over Rust
 
@@ -147,7 +147,9 @@ All by reading their differences, unless a run is named.
 | The transcripts and clusters, for deputies and measured timers | As strict. Their liars also send beats, so that they are not simply passed over |
 | The simulator's governors | As strict: they wait for a height, and not for a time |
 | `bare_pages.rs`, `retired.rs`, `catching_up.rs` | As strict. Their peers answer several requests at once, and every other answer is still lost. A laggard of 20 minutes is now a real test |
-| A lost disk on a long chain, in `simulator.rs` | **Weaker** in de85104: three seeds, where it searched a thousand |
+| A lost disk on a long chain, in `simulator.rs` | Was weakened to three seeds, where it had searched a thousand. `.ci/seeds` now plays 200 more |
+| A mute peer, in `dribble.rs` | Could end before it had tested anything. It now counts the requests that could have gone to that peer |
+| `a_validator_that_starts_late_is_not_benched_in_a_new_network` | **Now an expected failure** (C52). Its change was not read |
 | The links' flood, and the `link-abuser` | As strict |
 | The client's `aftermath.rs`, and the lab's liars about envelopes | As strict: the same loads and limits, and they lie in groups too |
 | The client's `load.txt` and `silence.txt`, and the share of a full lane | As strict, for the new rules |
