@@ -50,3 +50,7 @@ The concealers lose because a higher QC no longer restarts the timers of a leade
 
 The adversary's judge now holds a view to the bounds of the leader whose turn it was, and counts it as a failed turn if any honest validator so much as looks to an honest leader's deputy. The `usurper` no longer slanders,
 since a block has nothing to say about anybody. The transcripts keep their subject from leading by the bench.
+
+## On real processes
+
+At c9fbff8, on 32 virtual EPYC cores without IFMA, the worst second of `lose-a-third` took 1,736, 1,872 and **2,128 ms, which is a miss** (seeds 110369883, 717393183 and 1240736219). One run of 9f4fade took 2,544.

@@ -44,3 +44,7 @@ The worst member's p99 and the worst small member's, in ms. The scenario was cut
 ## What it costs
 
 A large envelope on an idle, fast line leaves up to 0.4 s later than it could. A large envelope of a burst whose lead sits on it is rescued 1.5 s later.
+
+## In real time
+
+At c9fbff8, on 32 virtual EPYC cores, the whole of `closing-burst` met its limits in one run: 2,608 ms, and 2,368 for the small members (seed 1403415629).

@@ -48,3 +48,6 @@ a batch with a forgery is dropped whole. The prices of [work](work.md) are still
 
 The fuzzer draws limbs from their edges, since a carry is no branch and coverage cannot find one. `cargo test` runs 1,000 cases of it, and has it find a planted
 loss of a carry. [The review](review-of-0.4.md) recomputed the bounds, and planted three more faults, each of which the first case found.
+
+An hour of it, on one shared core, found nothing in 269,010 cases with IFMA and 260,153 with AVX2. At c9fbff8, `quayline-local --seconds 15` with `execution.signature_vectors = "avx2"`
+took 1,320 ms in one run, on 32 virtual EPYC cores without IFMA.
