@@ -38,8 +38,3 @@ saved up twice `max_lane_work`, so a real burst begins with credit.
 ## What is next
 
 2M trades a second are 35 MB of work, and six full blocks a second hold 50. More needs a larger `MAX_BLOCK_WORK`, on which every follower's memory rests.
-
-## Not understood
-
-`large-join` at 5a46c5f, on five starved cores, let waits rise to 30 s before its fault, and ten accepted envelopes that expired got no proof of that in time (seed 2046244972).
-An earlier build, on less crowded cores, had waits of 1.8 s. We do not know whether these windows had a part in it.

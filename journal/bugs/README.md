@@ -159,6 +159,7 @@ The table has the worst first. The number in an id only counts, and its letter s
 | [O15](o15-damaged-index.md) | A damaged index of ids was not rebuilt until an operator deleted it | fixed |
 | [D22](d22-pruned-run-not-rebuilt.md) | A damaged run of the index was never rebuilt if some of its heights had been pruned | fixed |
 | [D11](d11-failed-removal.md) | A stretch that retention failed to remove could abort the validator later | fixed |
+| [D40](d40-retention-took-the-proofs.md) | Retention dropped the results that prove a recent envelope's fate | fixed |
 | [C16](c16-full-disk-beside-the-key.md) | A full disk beside the key showed only when an epoch ended | fixed |
 | [O21](o21-no-start-on-a-full-disk.md) | A validator did not start on a full disk, although a restart is the manual's remedy for one | fixed |
 | [D23](d23-no-start-after-an-epoch-on-a-full-disk.md) | Once an epoch had ended on a full disk, the validator did not start again | fixed |

@@ -161,6 +161,8 @@ pub(crate) fn deal(
         },
         signatures: sigverify.clone(),
         snapshots: writer::Handles {
+            genesis: genesis.clone(),
+            certification: certification.clone(),
             config: config.clone(),
             snapshot_store: snapshot_store.clone(),
         },

@@ -248,6 +248,28 @@ impl Reader {
         Ok(None)
     }
 
+    /// The last height with results whose time is not after `time`, or 0. Damage makes it an earlier one.
+    pub(crate) fn last_results_by(&self, time: Timestamp) -> Height {
+        let is_early =
+            |height| matches!(self.checkpoint(height), Ok(Some(held)) if held.time <= time);
+        let held = self.with_results();
+        let Some(range) = held.ranges().rev().find(|range| is_early(*range.start())) else {
+            return Height(0);
+        };
+        // Retention asks often, and then the answer is near the beginning.
+        let mut last = *range.start();
+        let mut stride = 1;
+        while stride > 0 {
+            if last + stride <= *range.end() && is_early(last + stride) {
+                last = last + stride;
+                stride *= 2;
+            } else {
+                stride /= 2;
+            }
+        }
+        last
+    }
+
     /// The heights at which [`find`](Self::find) would look, for a caller that has their results at
     /// hand. Nearly always that is the envelope's own height, or none.
     pub fn candidates(&self, envelope: &Digest, since: Timestamp) -> Result<Vec<Height>> {

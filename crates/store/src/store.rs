@@ -4,7 +4,7 @@ use std::{path::Path, sync::Arc};
 
 use parking_lot::Mutex;
 use tallyrun_consensus::{Record, Recovered, Safety};
-use tallyrun_protocol::{BlockResults, Checkpoint, Digest, Height, ValidatorId};
+use tallyrun_protocol::{BlockResults, Checkpoint, Digest, Height, Timestamp, ValidatorId};
 
 use crate::{
     Error, Heights, Reader, Result, Results,
@@ -184,18 +184,29 @@ impl Disk {
     /// all above it whatever their size. `keep` is the oldest snapshot that a restart may use.
     /// The checkpoints of what is dropped stay, outside the budget.
     pub fn prune(&self, budget_bytes: u64, keep: Height) -> Result<()> {
-        self.folder.watch(self.drop_oldest(budget_bytes, keep))
+        self.folder.watch(self.drop_oldest(budget_bytes, keep, keep))
     }
 
-    fn drop_oldest(&self, budget_bytes: u64, keep: Height) -> Result<()> {
+    /// The same, but it also keeps the results that a [search](Reader::find) from `since` on needs.
+    pub fn prune_sparing_results(
+        &self,
+        budget_bytes: u64,
+        keep: Height,
+        since: Timestamp,
+    ) -> Result<()> {
+        let keep_results = self.reader.last_results_by(since).min(keep);
+        self.folder.watch(self.drop_oldest(budget_bytes, keep, keep_results))
+    }
+
+    fn drop_oldest(&self, budget_bytes: u64, keep: Height, keep_results: Height) -> Result<()> {
         let Reader { history, executed, backfill, recomputed, .. } = &self.reader;
         let mut saved_below = self.pruning.lock();
         let excess = || self.used_bytes().saturating_sub(budget_bytes);
         loop {
             // The logs go as far as the lowest stretch, then that goes, and so on.
-            let stretch = backfill.lowest().filter(|stretch| stretch.top() < keep);
+            let stretch = backfill.lowest().filter(|stretch| stretch.top() < keep_results);
             history.log.prune(excess(), stretch.as_ref().map_or(keep, |stretch| stretch.top()))?;
-            let floor = history.log.floor();
+            let floor = history.log.floor().min(keep_results);
             let dropped = Heights::from_iter([*saved_below..=Height(floor.0.saturating_sub(1))]);
             self.save_checkpoints(&dropped.intersection(&self.reader.with_results()))?;
             *saved_below = floor;

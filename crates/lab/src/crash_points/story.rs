@@ -14,7 +14,8 @@ use super::{
     tracer::Trap,
 };
 
-const FREQUENT_SNAPSHOTS: &str = "snapshot_period_ms = 1000\nsnapshot_min_mib = 0";
+const FREQUENT_SNAPSHOTS: &str =
+    "snapshot_period_ms = 1000\nsnapshot_min_mib = 0\nmin_results_ms = 0";
 const FREQUENT_DELTAS: &str = "delta_period_ms = 300";
 const NO_SNAPSHOTS: &str = "snapshot_min_mib = 1000000";
 /// The validator that is away, or has lost its disk, while the others go on.

@@ -12,6 +12,7 @@ use std::{
 };
 
 use anyhow::Result;
+use tallyrun_protocol::{Genesis, Timestamp};
 use tallyrun_state::Snapshot;
 use tallyrun_store::Disk;
 
@@ -19,7 +20,7 @@ use super::{
     sealer::Sealer,
     store::{Origin, SnapshotStore},
 };
-use crate::setup::config::Config;
+use crate::{certification::Certification, setup::config::Config};
 
 const PRUNING_PERIOD: Duration = Duration::from_secs(1);
 
@@ -28,6 +29,8 @@ pub(crate) type Job = super::Job<Snapshot>;
 /// What this thread shares with others.
 pub(crate) struct Handles {
     pub config: Arc<Config>,
+    pub genesis: Arc<Genesis>,
+    pub certification: Arc<Certification>,
     pub snapshot_store: Arc<SnapshotStore>,
 }
 
@@ -107,14 +110,19 @@ impl SnapshotWriter {
 
     fn prune(&self) -> Result<()> {
         let Some(budget) = self.exceeded_budget() else { return Ok(()) };
-        // On a disk that is full the chain stands still, and no other snapshot falls due.
-        if self.disk.check_room().is_err() {
-            self.shared.snapshot_store.delete_the_older()?;
+        let Handles { config, genesis, certification, snapshot_store } = &self.shared;
+        let is_full = self.disk.check_room().is_err();
+        // On a disk that is full the chain stands still, so no other snapshot falls due and no result ages.
+        if is_full {
+            snapshot_store.delete_the_older()?;
         }
-        if let Some(keep) = self.shared.snapshot_store.oldest() {
-            self.disk.prune(budget, keep)?;
+        let Some(keep) = snapshot_store.oldest() else { return Ok(()) };
+        if is_full {
+            return Ok(self.disk.prune(budget, keep)?);
         }
-        Ok(())
+        let kept_ms = config.history.min_results_ms.unwrap_or(2 * genesis.parameters.horizon_ms);
+        let since = Timestamp(certification.progress().certified_time.0.saturating_sub(kept_ms));
+        Ok(self.disk.prune_sparing_results(budget, keep, since)?)
     }
 
     /// Fails as soon as the snapshot in hand is no longer wanted.

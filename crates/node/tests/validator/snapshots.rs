@@ -11,6 +11,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use tallyrun_client::Verdict;
 use tallyrun_node::{Hooks, audit, config::History};
 use tallyrun_protocol::{
     AssetId, Block, CertifiedBlock, Envelope, Height,
@@ -22,9 +23,15 @@ use crate::{
     sieve::sieve,
 };
 
+/// With a retention budget, it also drops results as soon as their blocks.
 pub(crate) fn frequent() -> History {
     let snapshot_period_ms = 500.try_into().unwrap();
-    History { snapshot_period_ms, snapshot_min_mib: 0, ..History::default() }
+    History {
+        snapshot_period_ms,
+        snapshot_min_mib: 0,
+        min_results_ms: Some(0),
+        ..History::default()
+    }
 }
 
 pub(crate) async fn running(history: History) -> Network {
@@ -75,7 +82,9 @@ pub(crate) async fn cash(network: &Network, validator: usize) -> u64 {
 
 #[tokio::test]
 async fn a_restart_executes_only_what_follows_the_newest_sound_snapshot() {
-    let mut network = running(frequent()).await;
+    // A delta can be saved before the snapshot of its height is, and the restart would rightly go on from that.
+    let delta_period_ms = (1 << 60).try_into().unwrap();
+    let mut network = running(History { delta_period_ms, ..frequent() }).await;
     let envelope = network.payment(25, 100_000);
     let before = network.settle(3, &envelope).await;
     snapshot_above(&mut network, 3, before.height()).await;
@@ -124,6 +133,23 @@ async fn a_lost_disk_comes_back_from_peers_that_have_pruned_and_claims_nothing_o
     snapshot_above(&mut network, 3, height).await;
     network.stop(3);
     assert_eq!(audit(network.config(3), None, |_| {}).unwrap().fault, None);
+}
+
+#[tokio::test]
+async fn retention_leaves_what_proves_the_fate_of_an_envelope_that_has_just_expired() {
+    let mut network = Network::lay_out(1);
+    network.config(0).history =
+        History { retention_mib: Some(0), min_results_ms: None, ..frequent() };
+    network.start_the_rest().await;
+    let (settled, unsent) = (network.payment(25, 100_000), network.payment(1, 1_000));
+    let certified = network.settle(0, &settled).await;
+    pruned_past(&network, 0, certified.height() + 100).await;
+
+    let client = network.client(0);
+    let verdict = client.lookup(&unsent, PATIENCE).await;
+    assert!(matches!(verdict, Verdict::Expired(_)), "{verdict:?}");
+    let verdict = client.lookup(&settled, PATIENCE).await;
+    assert!(matches!(verdict, Verdict::Certified(found) if found.result == certified.result));
 }
 
 #[tokio::test]
