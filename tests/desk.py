@@ -40,6 +40,12 @@ class Desk:
         assert command.returncode in statuses, f"{words}: {output}{notes}"
         return output
 
+    def complaint(self, words: str, status: int = 1) -> str:
+        command = self.start(words, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE)
+        _, notes = command.communicate()
+        assert command.returncode == status, f"{words}: {notes}"
+        return notes
+
     def json(self, words: str, statuses: Iterable[int] = (0,)) -> dict:
         return json.loads(self.run(f"{words} --json", statuses))
 

@@ -99,6 +99,7 @@ The table has the worst first. The number in an id only counts, and its letter s
 | [R5](r5-stale-results.md) | After a kill, a bulk file's results called paid rows unsent | fixed |
 | [R48](r48-results-under-another-name.md) | Results under an earlier `--results` name went on calling paid rows unsent | fixed |
 | [R6](r6-submit-raises.md) | Python's `submit` raised while the payment settled | fixed |
+| [R102](r102-cut-after-a-quote.md) | A bulk file that was cut off just after an opening quote lost its last flag | fixed |
 | [R55](r55-save-not-awaited.md) | Python's `Batcher` sent envelopes without saving them, if `save` was `async` | fixed |
 | [R58](r58-save-in-a-thread.md) | Python's `Batcher` did not wait for a `save` in another thread, and hung if a `save` was cancelled | fixed |
 | [R62](r62-cancelled-batcher.md) | When Python's `Batcher` was cancelled, its payments' futures never ended | fixed |
@@ -222,6 +223,8 @@ The table has the worst first. The number in an id only counts, and its letter s
 | [R24](r24-interrupted-follower.md) | After an interrupted wait, Java's `Follower.next` kept the earlier call's time limit | fixed |
 | [R49](r49-refusal-hidden.md) | With one validator down, a reader without a pass was told only that a connection had failed | fixed |
 | [R51](r51-reason-of-a-refused-read.md) | Python hid why a read was refused, and in Rust one liar could choose the reason | fixed |
+| [R100](r100-stale-results.md) | `submit` called rows pending that had settled, and could not send failed ones again | fixed |
+| [R101](r101-hung-token.md) | A token that hung held its caller for ever | fixed |
 | [K18](k18-java-heap.md) | A Java follower passes 512 MiB unless its JVM's heap is limited | **open** |
 | [K19](k19-burdens-by-others.md) | One party can burden another | **open** |
 | [F1](f1-builds-beside-tests.md) | A build replaced the lab while CI's scenarios ran from it | fixed |

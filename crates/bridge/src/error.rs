@@ -62,8 +62,8 @@ impl From<SignError> for Error {
     }
 }
 
-impl From<cryptoki::error::Error> for Error {
-    fn from(error: cryptoki::error::Error) -> Self {
-        Kind::Signer.because(format!("PKCS#11: {error}"))
+impl From<tallyrun_pkcs11::Error> for Error {
+    fn from(error: tallyrun_pkcs11::Error) -> Self {
+        Kind::Signer.because(error)
     }
 }

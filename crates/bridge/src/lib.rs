@@ -13,7 +13,6 @@ mod hex_text;
 mod memory_file;
 mod objects;
 mod operation;
-mod pkcs11;
 mod request;
 mod settings;
 mod signer;

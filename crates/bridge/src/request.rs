@@ -5,6 +5,7 @@ use std::{path::PathBuf, time::Duration};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tallyrun_client::Client;
+use tallyrun_pkcs11::{Pin, TokenKey, Uri};
 use tallyrun_protocol::{Checkpoint, Height, PartyId, SecretKey, Signature, development};
 use tokio::sync::Mutex;
 
@@ -16,7 +17,6 @@ use crate::{
     memory_file,
     objects::Id,
     operation::Operation,
-    pkcs11::{Location, TokenKey},
     settings::{self, Settings},
     signer::Slot,
     views,
@@ -112,6 +112,29 @@ pub(crate) enum Request {
     },
 }
 
+/// Where a token's key is.
+#[derive(Deserialize)]
+#[serde(untagged)]
+pub(crate) enum Location {
+    Uri(String),
+    Labels { module: PathBuf, token: String, key: String, pin: String },
+}
+
+impl Location {
+    fn open(self) -> Result<TokenKey, tallyrun_pkcs11::Error> {
+        TokenKey::open(match self {
+            Self::Uri(text) => text.parse()?,
+            Self::Labels { module, token, key, pin } => Uri {
+                module: Some(module),
+                token: Some(token),
+                object: Some(key),
+                pin: Some(Pin::Value(pin)),
+                ..Uri::default()
+            },
+        })
+    }
+}
+
 impl Request {
     pub(crate) fn answer(self, bridge: &Bridge) -> Result<Value, Error> {
         let host = &bridge.host;
@@ -171,13 +194,13 @@ impl Request {
             }
             Self::Unpack { piece } => return feed::unpack(&piece.0),
             Self::OpenToken { id, location } => {
-                let key = TokenKey::open(location)?;
-                let public = json!(key.public);
+                let key = location.open()?;
+                let public = json!(key.public());
                 objects.keep(id, key);
                 return Ok(public);
             }
             Self::SignInToken { token, message } => {
-                return Ok(json!(hex::encode(objects.get::<TokenKey>(token)?.sign(&message.0)?)));
+                return Ok(json!(objects.get::<TokenKey>(token)?.sign_message(message.0)?));
             }
             Self::Start { id, client, within_ms, operation } => {
                 let within = Duration::from_millis(within_ms);

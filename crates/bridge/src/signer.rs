@@ -9,13 +9,10 @@ use futures::{FutureExt, future::BoxFuture};
 use serde::Deserialize;
 use serde_json::json;
 use tallyrun_client::{SignError, Signer};
-use tallyrun_protocol::{Digest, PublicKey, Signature};
+use tallyrun_protocol::{Digest, PublicKey, Signature, ed25519};
 use tokio::sync::SetOnce;
 
 use crate::{Host, objects::Id};
-
-/// What precedes the digest in every message that a party signs.
-const PREFIX: &[u8] = b"\x08tallyrun";
 
 /// Where the host puts a signature, or the reason why there is none.
 pub(crate) type Slot = SetOnce<Result<Signature, String>>;
@@ -49,7 +46,7 @@ impl Signer for HostSigner {
             let host = self.host.upgrade().ok_or(SignError::Signer("it is gone".into()))?;
             let open = OpenSlot::new(&host);
             let slot = host.objects.get::<Slot>(open.id).expect("it was just put there");
-            let message = hex::encode([PREFIX, &digest.0].concat());
+            let message = hex::encode(ed25519::message(&digest));
             let wish = json!({ "slot": open.id, "message": message });
             host.events.send(self.lent.listener, &wish, Vec::new());
             slot.wait().await.clone().map_err(|reason| SignError::Signer(reason.into()))

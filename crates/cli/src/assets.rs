@@ -11,6 +11,7 @@ use tallyrun_protocol::{Asset, AssetId, CertifiedAssets, Genesis, PartyId, Symbo
 
 use crate::{
     parties::{Names, Party},
+    problems::Problems,
     session::Session,
 };
 
@@ -62,11 +63,14 @@ impl Assets {
     /// that the genesis lacks, it waits for the lists as long as for any other answer.
     pub(crate) async fn naming<T>(
         session: &Session,
-        resolve: impl AsyncFn(&Self) -> Result<T>,
+        mut resolve: impl AsyncFnMut(&Self) -> Result<T>,
     ) -> Result<(Self, T)> {
         let mut assets = Self::current(session).await;
         let mut resolved = resolve(&assets).await;
-        if resolved.as_ref().is_err_and(|error| error.is::<Unproven>()) {
+        let is_unproven = |error: &Error| {
+            Problems::within(error).iter().chain([error]).any(Error::is::<Unproven>)
+        };
+        if resolved.as_ref().is_err_and(is_unproven) {
             let (listed, parties) =
                 tokio::join!(Self::within(session, session.timeout), Names::agreed(session));
             assets = Self { parties, ..listed };
@@ -104,6 +108,16 @@ impl Assets {
 
     pub(crate) fn party(&self, party: Party) -> Result<PartyId> {
         self.parties.id(party)
+    }
+
+    /// With its name, if that is known.
+    pub(crate) fn member(&self, id: PartyId) -> String {
+        match self.parties.name(id) {
+            Some(name) if name.as_str() != format!("member-{id}") => {
+                format!("member {id} ({name})")
+            }
+            _ => format!("member {id}"),
+        }
     }
 
     pub(crate) fn seat(&self, id: ValidatorId) -> String {

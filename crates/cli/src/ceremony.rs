@@ -1,24 +1,25 @@
 //! The genesis ceremony: each validator describes itself, anyone assembles, all compare one hash.
 
+mod balances;
 mod descriptor;
 mod enrolment;
 mod registers;
 
 use std::{
-    fs::{self, File},
+    fs,
     path::{Path, PathBuf},
     time::SystemTime,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::{Subcommand, builder::RangedI64ValueParser};
 use serde_json::json;
 use tallyrun_node::genesis_file;
 use tallyrun_protocol::{
-    AccountId, AssetId, Digest, Epoch, FIRST_PROTOCOL, Genesis, Governors, NEWEST_PROTOCOL,
-    Opening, Parameters, Quotas, RELEASED_PROTOCOL, Role, Timestamp,
+    AccountId, AssetId, Epoch, FIRST_PROTOCOL, Genesis, Governors, NEWEST_PROTOCOL, Opening,
+    Parameters, Quotas, RELEASED_PROTOCOL, Role, Timestamp,
 };
-use tallyrun_state::State;
+use tallyrun_state::{OpeningError, State};
 
 use self::{descriptor::Descriptor, registers::Parties};
 use crate::{
@@ -26,7 +27,8 @@ use crate::{
     files,
     instructions::show_time,
     network::{self, Network},
-    output::{Exit, Output, table},
+    output::{self, Exit, Output, table},
+    table::Others,
 };
 
 #[derive(Subcommand)]
@@ -77,6 +79,9 @@ pub(crate) struct Assemble {
     /// The accounts and their opening balances
     #[arg(long, value_name = "CSV")]
     balances: PathBuf,
+    /// A column of your own in the parties or the assets, which is to be skipped; repeat it for several
+    #[arg(long, value_name = "COLUMN")]
+    ignore: Vec<String>,
     /// How many governors it takes to decide anything [default: more than half]
     #[arg(long, value_name = "N")]
     threshold: Option<u16>,
@@ -114,7 +119,14 @@ pub(crate) fn run(command: Command, output: Output) -> Result<Exit> {
         Command::Enrol(args) => enrolment::run(args, output)?,
         Command::Assemble(args) => assemble(&args, output)?,
         Command::Show { file, balances } => {
-            let (value, text) = review(&genesis_file::read(&file)?, balances.as_deref())?;
+            let genesis = genesis_file::read(&file)?;
+            let (value, text) = match (review(&genesis, balances.as_deref()), balances) {
+                (Err(error), Some(path)) if is_not_plain(&error) => {
+                    let reviewed = review(&genesis, Some(balances::plain_copy(&path)?.path()));
+                    reviewed.with_context(|| format!("in a plain copy of {}", path.display()))?
+                }
+                (reviewed, _) => reviewed?,
+            };
             output.print(&value, text);
         }
     }
@@ -125,16 +137,15 @@ fn assemble(args: &Assemble, output: Output) -> Result<()> {
     let descriptors = args.validators.iter().map(|path| Descriptor::read(path, &args.name));
     let mut descriptors = descriptors.collect::<Result<Vec<_>>>()?;
     descriptors.sort_by(|a, b| a.validator.name.cmp(&b.validator.name));
-    let parties = Parties::read(&args.parties, &args.name)?;
-    parties.check_balances_are_whole(&args.balances)?;
+    let parties = Parties::read(&args.parties, &args.name, Others::Named(&args.ignore))?;
     let majority = (parties.governors.len() / 2 + 1).try_into()?;
-    let genesis = Genesis {
+    let mut genesis = Genesis {
         name: args.name.clone(),
         time: Timestamp(args.time.duration_since(SystemTime::UNIX_EPOCH)?.as_millis().try_into()?),
         epoch: Epoch(0),
         parameters: Parameters::for_validators(descriptors.len()),
         validators: descriptors.iter().map(|each| each.validator.clone()).collect(),
-        assets: parties.read_assets(&args.assets)?,
+        assets: parties.read_assets(&args.assets, Others::Named(&args.ignore))?,
         governors: Governors {
             keys: parties.governors,
             threshold: args.threshold.unwrap_or(majority),
@@ -148,10 +159,19 @@ fn assemble(args: &Assemble, output: Output) -> Result<()> {
         },
         parties: parties.parties,
         mandates: parties.mandates,
-        opening: Opening::File { digest: hash(&args.balances)? },
+        opening: Opening::File { digest: balances::hash(&args.balances)? },
         protocol: args.protocol,
     };
-    let (value, text) = review(&genesis, Some(&args.balances))?;
+    balances::check(&args.balances, &genesis)?;
+    let mut plain = None;
+    let (mut value, text) = match review(&genesis, Some(&args.balances)) {
+        Err(error) if is_not_plain(&error) => {
+            let copy = plain.insert(balances::plain_copy(&args.balances)?);
+            genesis.opening = Opening::File { digest: balances::hash(copy.path())? };
+            review(&genesis, Some(copy.path()))?
+        }
+        reviewed => reviewed?,
+    };
     let network = Network {
         network: genesis.network(),
         genesis: "genesis.json".into(),
@@ -160,6 +180,20 @@ fn assemble(args: &Assemble, output: Output) -> Result<()> {
     };
     fs::create_dir_all(&args.out)
         .with_context(|| format!("cannot create {}", args.out.display()))?;
+    if let Some(copy) = plain {
+        let path = args.out.join(balances::PLAIN_NAME);
+        ensure!(
+            fs::canonicalize(&path).ok() != Some(fs::canonicalize(&args.balances)?),
+            "{} is the name for a plain copy of the balances; give yours another",
+            path.display()
+        );
+        files::replace_from(&path, copy.reopen()?)?;
+        output::note(format!(
+            "Validators and exports need the balances in plain form: give them {}",
+            path.display()
+        ));
+        value["balances"] = json!(path.display().to_string());
+    }
     files::write_json(&args.out.join(&network.genesis), &genesis)?;
     files::write_json(&args.out.join(network::FILE_NAME), &network)?;
     output.print(&value, text);
@@ -240,10 +274,6 @@ fn warnings(genesis: &Genesis) -> impl Iterator<Item = &'static str> {
     warnings.into_iter().flatten()
 }
 
-fn hash(path: &Path) -> Result<Digest> {
-    let mut hasher = blake3::Hasher::new();
-    File::open(path)
-        .and_then(|file| hasher.update_reader(file).map(drop))
-        .with_context(|| format!("cannot read {}", path.display()))?;
-    Ok(Digest(hasher.finalize().into()))
+fn is_not_plain(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(OpeningError::Unreadable { .. }))
 }

@@ -1,16 +1,54 @@
-//! When a trade is to settle.
+//! Dates and times as users write them.
 
-use std::str::FromStr;
+use std::{str::FromStr, time::UNIX_EPOCH};
 
-use anyhow::{Context, Error, Result};
+use anyhow::{Context, Error, Result, bail};
+use jiff::{
+    civil::{self, Time},
+    fmt::temporal::Pieces,
+    tz::Offset,
+};
 use serde::{Deserialize, Serialize};
 use tallyrun_protocol::Timestamp;
 
-use crate::{assets::Assets, instructions::time};
+use crate::assets::Assets;
+
+/// A date, or a time with its offset. A time without one is refused, since it may be UTC or local.
+fn day_or_time(text: &str) -> Result<SettlementDate> {
+    // First, since a bulk file that has begun must keep its meaning in every corner of that syntax.
+    if let Ok(time) = humantime::parse_rfc3339(text) {
+        let ms = time.duration_since(UNIX_EPOCH)?.as_millis().try_into()?;
+        return Ok(SettlementDate::Exactly(Timestamp(ms)));
+    }
+    let pieces = Pieces::parse(text).ok().filter(|_| text.as_bytes().get(4) == Some(&b'-'));
+    let pieces = pieces.with_context(|| {
+        format!("`{text}` is not a date such as 2027-03-01, or a time such as 2027-03-01T16:00:00Z")
+    })?;
+    let at = |time, offset: Offset| {
+        let written =
+            pieces.date().to_datetime(time).duration_since(civil::date(1970, 1, 1).into());
+        let ms = written.as_millis() - 1_000 * i128::from(offset.seconds());
+        ms.try_into().map(Timestamp).ok().with_context(|| format!("`{text}` is before 1970"))
+    };
+    match (pieces.time(), pieces.to_numeric_offset()) {
+        (None, _) => at(Time::midnight(), Offset::UTC).map(SettlementDate::Day),
+        (Some(time), Some(offset)) => at(time, offset).map(SettlementDate::Exactly),
+        (Some(_), None) => {
+            bail!("`{text}` has no zone; add Z for UTC, or an offset such as +01:00")
+        }
+    }
+}
+
+/// A bare date lasts to its end, UTC.
+pub(crate) fn deadline(text: &str) -> Result<Timestamp> {
+    Ok(match day_or_time(text)? {
+        SettlementDate::Day(midnight) => midnight + (Timestamp::DAY_MS - 1),
+        SettlementDate::Exactly(time) => time,
+    })
+}
 
 /// It is never a time from now, since both sides must name the same, and name it again when they retry.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
-#[serde(try_from = "String")]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum SettlementDate {
     /// Its midnight, UTC.
     Day(Timestamp),
@@ -31,22 +69,7 @@ impl FromStr for SettlementDate {
 
     fn from_str(text: &str) -> Result<Self> {
         let is_milliseconds = text.len() == 13 && text.bytes().all(|digit| digit.is_ascii_digit());
-        let exact = if is_milliseconds { text.parse().ok() } else { time(text).ok() };
-        let day = || time(&format!("{text}T00:00:00Z")).ok().map(Self::Day);
-        exact.map(Self::Exactly).or_else(day).with_context(|| {
-            format!(
-                "`{text}` is not a date such as 2027-03-01, a time such as 2027-03-01T16:00:00Z, or 13 \
-                 digits of milliseconds since 1970"
-            )
-        })
-    }
-}
-
-impl TryFrom<String> for SettlementDate {
-    type Error = Error;
-
-    fn try_from(text: String) -> Result<Self> {
-        text.parse()
+        if is_milliseconds { Ok(Self::Exactly(text.parse()?)) } else { day_or_time(text) }
     }
 }
 
@@ -61,7 +84,7 @@ impl TryFrom<String> for TimeOfDay {
     type Error = Error;
 
     fn try_from(text: String) -> Result<Self> {
-        let first_day = time(&format!("1970-01-01T{text}:00Z")).ok();
+        let first_day = deadline(&format!("1970-01-01T{text}:00Z")).ok();
         Ok(Self {
             ms: first_day
                 .with_context(|| format!("`{text}` is not a time of day such as 16:00"))?

@@ -1,21 +1,20 @@
 //! Instructions on the command line: their terms, and how they are shown.
 
+pub(crate) mod list;
+
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use clap::builder::TypedValueParser;
-use serde_json::json;
 use tallyrun_client::now;
 use tallyrun_protocol::{
-    AccountId, AssetId, Dated, Digest, Entry, Instruction, PartyId, Reference, Side, Timestamp,
-    TradeId, Transaction,
-    api::{PendingSide, Whose},
+    AccountId, AssetId, Dated, Digest, Entry, Instruction, Reference, Side, Timestamp, TradeId,
+    Transaction,
 };
 
 use crate::{
     assets::{Amount, Assets},
-    dates::SettlementDate,
-    output::{self, Output},
+    dates::{SettlementDate, deadline},
     parties::Party,
     session::Session,
 };
@@ -87,7 +86,7 @@ impl Validity {
 }
 
 pub(crate) fn validity(text: &str) -> Result<Validity> {
-    Ok(Validity { until: time_or_duration(text)?, is_from_now: time(text).is_err() })
+    Ok(Validity { until: time_or_duration(text)?, is_from_now: deadline(text).is_err() })
 }
 
 fn side() -> impl TypedValueParser<Value = Side> {
@@ -105,6 +104,7 @@ impl Terms {
         let a_day = Validity { until: now() + Timestamp::DAY_MS, is_from_now: true };
         let validity = self.valid_until.unwrap_or(a_day);
         let suggested = validity.block_time(session);
+        check_date_of(trade, suggested)?;
         ensure!(
             !validity.is_from_now || trade.date().is_some(),
             "give --valid-until as a time such as {}, or agree on a trade id with a date, such as \
@@ -146,17 +146,22 @@ impl Terms {
     }
 }
 
-pub(crate) fn time(text: &str) -> Result<Timestamp> {
-    let time = humantime::parse_rfc3339(text).ok();
-    let time =
-        time.with_context(|| format!("`{text}` is not a time such as 2027-03-01T16:00:00Z"))?;
-    Ok(Timestamp(time.duration_since(SystemTime::UNIX_EPOCH)?.as_millis().try_into()?))
+/// An id whose date is in seconds has none, and so lacks the protection that its author meant it to have.
+pub(crate) fn check_date_of(trade: TradeId, valid_until: Timestamp) -> Result<()> {
+    let digits = trade.as_str().rsplit_once('@').map_or("", |(_, digits)| digits);
+    let is_near =
+        |seconds: u64| (seconds * 1_000).abs_diff(valid_until.0) < 400 * Timestamp::DAY_MS;
+    ensure!(
+        digits.len() != 10 || !digits.parse().is_ok_and(is_near),
+        "`{trade}` ends in seconds, but the date of an id is in milliseconds; write {trade}000"
+    );
+    Ok(())
 }
 
 fn time_or_duration(text: &str) -> Result<Timestamp> {
     match humantime::parse_duration(text) {
         Ok(duration) => Ok(now() + duration.as_millis().try_into()?),
-        Err(_) => time(text),
+        Err(_) => deadline(text),
     }
 }
 
@@ -219,7 +224,9 @@ pub(crate) fn describe(
     }
     let (hold, until) = (if hold { ", with a hold," } else { "," }, show_time(valid_until));
     format!(
-        "trade {trade:?}: member {member} {movement} member {counterparty} {payment}{hold} valid until {until}"
+        "trade {trade:?}: {} {movement} {} {payment}{hold} valid until {until}",
+        assets.member(member),
+        assets.member(counterparty)
     )
 }
 
@@ -236,27 +243,4 @@ pub(crate) fn describe_kept(
     } else {
         format!("{terms}, reference {reference:?}")
     }
-}
-
-pub(crate) async fn list(member: PartyId, session: &Session, output: Output) -> Result<()> {
-    let ask = |whose| session.client.pending_sides(member, whose, session.timeout);
-    let (own, others) = tokio::try_join!(ask(Whose::Own), ask(Whose::Others))
-        .context("cannot list the instructions; see `tallyrun status`")?;
-    let (height, own, others) = (own.height.min(others.height), own.list, others.list);
-    output::note(format!("at height {height}, as one validator says"));
-    let assets = Assets::current(session).await;
-    let section = |heading: String, list: &[PendingSide]| {
-        let items = list.iter().map(|PendingSide { instruction, reference, dated, .. }| {
-            let terms = describe_kept(instruction, dated.as_ref(), *reference, &assets);
-            format!("\n  {terms}\n    instruction {}", id(instruction, dated.as_ref()))
-        });
-        format!("{heading}: {}{}", list.len(), String::from_iter(items))
-    };
-    let text = format!(
-        "{}\n{}",
-        section(format!("pending instructions of member {member}"), &own),
-        section(format!("instructions that wait for member {member}"), &others)
-    );
-    output.print(&json!({ "own": own, "others": others }), text);
-    Ok(())
 }

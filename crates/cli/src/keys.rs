@@ -1,8 +1,8 @@
 //! `tallyrun keys`.
 
-use std::path::PathBuf;
+use std::{path::PathBuf, sync::Arc};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::Subcommand;
 use serde_json::json;
 use tallyrun_node::{KeyFile, Purpose};
@@ -10,6 +10,7 @@ use tallyrun_protocol::{Credentials, KeyUse, PartyId, ProvenKey, Role, Validator
 
 use crate::{
     govern,
+    key::{self, Key, KeyArg},
     network::NetworkArg,
     output::{self, Exit, Output},
 };
@@ -29,15 +30,15 @@ pub(crate) enum Command {
     },
     /// Print the public key of a secret key
     Show {
-        /// The secret key
-        file: PathBuf,
+        /// The secret key: a file or a pkcs11: URI
+        file: KeyArg,
     },
     /// Print a public key with proof that you hold it, for one purpose in one network
     ///
     /// It needs the network's files but no connection, and what it prints holds no secret.
     Prove {
-        /// The secret key
-        file: PathBuf,
+        /// The secret key: a file or a pkcs11: URI
+        file: KeyArg,
         #[command(flatten)]
         usage: Usage,
         #[command(flatten)]
@@ -80,17 +81,21 @@ pub(crate) struct Usage {
 pub(crate) fn run(command: Command, output: Output) -> Result<Exit> {
     let key = match command {
         Command::New { file, validator, development } => {
+            ensure!(
+                key::uri(&file).is_none(),
+                "make a token's key with its vendor's tool, such as pkcs11-tool"
+            );
             let key = match development {
                 Some(party) => KeyFile::development_party(party),
                 None if validator => KeyFile::generate(Purpose::Validator),
                 None => KeyFile::generate(Purpose::Party),
             };
             key.write(&file)?;
-            key
+            Arc::new(Key::from(key))
         }
-        Command::Show { file } => KeyFile::read(&file)?,
+        Command::Show { file } => file.open()?,
         Command::Credentials { file, seat, address, network } => {
-            let (file, (_, genesis)) = (KeyFile::read(&file)?, network.read()?);
+            let (file, (_, genesis)) = (key::read_validators(&file)?, network.read()?);
             file.check_fit_for(&genesis)?;
             let credentials =
                 Credentials::new(genesis.network(), seat, &file.validator_keys()?, address);
@@ -104,18 +109,19 @@ pub(crate) fn run(command: Command, output: Output) -> Result<Exit> {
                 .or(usage.recovery.map(|party| KeyUse::Recovery { party }))
                 .or(usage.governor.then_some(KeyUse::Governor))
                 .expect("clap requires one");
-            let secret = KeyFile::read(&file)?.party_key()?;
-            let proven = ProvenKey::new(network.read()?.0.network, usage, &secret);
+            let signer = file.open_as_party()?;
+            let key = signer.public();
+            let proof = signer.sign_now(&usage.digest(network.read()?.0.network, key))?;
+            let proven = ProvenKey { key, proof };
             output.print(&proven, proven);
             return Ok(Exit::Done);
         }
     };
-    let public = key.reader_key().public();
-    if key.development {
+    let public = key.public();
+    if key.is_development() {
         output::note("This is a development key. Everybody knows it, and real networks refuse it.");
     }
-    let value =
-        json!({ "public_key": public, "purpose": key.purpose, "development": key.development });
+    let value = json!({ "public_key": public, "purpose": key.purpose(), "development": key.is_development() });
     output.print(&value, public);
     Ok(Exit::Done)
 }

@@ -201,7 +201,8 @@ fn describe(event: &Event, assets: &Assets) -> String {
         }
         What::Obligation { change, obligation } => (*change, obligation),
     };
-    let (name, owed) = (obligations::name(obligation), obligations::describe(obligation, assets));
+    let (name, owed) =
+        (obligations::name(obligation, assets), obligations::describe(obligation, assets));
     let mut text = match change {
         Change::Settled if change.ends(obligation) => format!("settled: {name}"),
         Change::Settled => format!("settled in part: {name}; {owed}"),

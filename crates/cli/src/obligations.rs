@@ -122,7 +122,7 @@ impl Line {
         };
         format!(
             "\n  {}; {}\n    {state}\n    obligation {}",
-            name(obligation),
+            name(obligation, assets),
             describe(obligation, assets),
             obligation.id
         )
@@ -158,9 +158,12 @@ async fn accounts(
     Ok(reads.into_iter().filter_map(|read| Some((read.state.id, read.state.account?))).collect())
 }
 
-pub(crate) fn name(obligation: &Obligation) -> String {
-    let members =
-        format!("between members {} and {}", obligation.low.member, obligation.high.member);
+pub(crate) fn name(obligation: &Obligation, assets: &Assets) -> String {
+    let members = format!(
+        "between {} and {}",
+        assets.member(obligation.low.member),
+        assets.member(obligation.high.member)
+    );
     match (obligation.trade, obligation.trades) {
         (Some(trade), _) => format!("trade {trade:?} {members}"),
         (None, 1) => format!("the net of 1 trade {members}"),
@@ -181,6 +184,6 @@ pub(crate) fn describe(obligation: &Obligation, assets: &Assets) -> String {
     parts.extend(parts.is_empty().then(|| "nothing is owed".into()));
     parts.extend(obligation.whole.then(|| "not in parts".into()));
     let marked = obligation.sides().into_iter().filter(|side| side.mark != Mark::None);
-    parts.extend(marked.map(|side| format!("{} by member {}", side.mark, side.member)));
+    parts.extend(marked.map(|side| format!("{} by {}", side.mark, assets.member(side.member))));
     parts.join(", ")
 }

@@ -12,6 +12,8 @@ use std::{
 use serde::Serialize;
 use tallyrun_protocol::{CheckpointProof, printable};
 
+use crate::problems::Problems;
+
 /// A longer cell sticks out of its column, rather than widening every row.
 const MAX_COLUMN_WIDTH: usize = 128;
 
@@ -45,10 +47,18 @@ impl Output {
     }
 
     pub(crate) fn error(self, error: &anyhow::Error) {
-        if self.json {
-            note(serde_json::json!({ "error": format!("{error:#}") }));
+        let problems =
+            Vec::from_iter(Problems::within(error).iter().map(|problem| format!("{problem:#}")));
+        let error = format!("{error:#}");
+        if !self.json {
+            problems
+                .iter()
+                .chain([&error])
+                .for_each(|text| note(printable(&format!("error: {text}"))));
+        } else if problems.is_empty() {
+            note(serde_json::json!({ "error": error }));
         } else {
-            note(printable(&format!("error: {error:#}")));
+            note(serde_json::json!({ "error": error, "problems": problems }));
         }
     }
 }

@@ -6,13 +6,11 @@ use std::{collections::HashMap, str::FromStr};
 
 use anyhow::{Context, Error, Result};
 use futures::{StreamExt, stream::FuturesUnordered};
-use serde::Deserialize;
 use tallyrun_protocol::{Genesis, PartyId, PartyName, api::PartyStatus};
 
 use crate::{assets::Unproven, session::Session};
 
-#[derive(Clone, Copy, Debug, Deserialize)]
-#[serde(try_from = "String")]
+#[derive(Clone, Copy, Debug)]
 pub(crate) enum Party {
     Id(PartyId),
     Name(PartyName),
@@ -25,14 +23,6 @@ impl FromStr for Party {
         let name = || text.strip_prefix("name:").unwrap_or(text).parse().ok().map(Self::Name);
         let party = text.parse().ok().map(Self::Id).or_else(name);
         party.with_context(|| format!("`{text}` is neither a party's id nor a name"))
-    }
-}
-
-impl TryFrom<String> for Party {
-    type Error = Error;
-
-    fn try_from(text: String) -> Result<Self> {
-        text.parse()
     }
 }
 
@@ -57,6 +47,7 @@ impl Party {
 
 pub(crate) struct Names {
     ids: HashMap<PartyName, PartyId>,
+    by_id: HashMap<PartyId, PartyName>,
     /// Whether it has those of the parties that were admitted later.
     is_whole: bool,
 }
@@ -64,7 +55,8 @@ pub(crate) struct Names {
 impl Names {
     pub(crate) fn of_genesis(genesis: &Genesis) -> Self {
         let ids = genesis.parties.iter().map(|party| party.name).zip((0..).map(PartyId));
-        Self { ids: ids.collect(), is_whole: false }
+        let by_id = ids.clone().map(|(name, id)| (id, name)).collect();
+        Self { ids: ids.collect(), by_id, is_whole: false }
     }
 
     /// The list of parties has no proof, and a false id would send an instruction or a mandate to a stranger.
@@ -89,8 +81,13 @@ impl Names {
         }
         for ((name, id), _) in votes.into_iter().filter(|&(_, votes)| votes > most_liars) {
             names.ids.entry(name).or_insert(id);
+            names.by_id.entry(id).or_insert(name);
         }
         Self { is_whole: answered == count - most_liars, ..names }
+    }
+
+    pub(crate) fn name(&self, id: PartyId) -> Option<&PartyName> {
+        self.by_id.get(&id)
     }
 
     pub(crate) fn id(&self, party: Party) -> Result<PartyId> {

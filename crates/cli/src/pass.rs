@@ -1,14 +1,14 @@
 //! `tallyrun pass`.
 
-use std::{path::PathBuf, time::Duration};
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use serde_json::json;
 use tallyrun_client::now;
-use tallyrun_node::KeyFile;
 use tallyrun_protocol::Pass;
 
 use crate::{
+    key::KeyArg,
     network::NetworkArg,
     output::{Exit, Output},
 };
@@ -21,8 +21,8 @@ use crate::{
 #[command(after_help = "Example:
   curl -H \"Authorization: Bearer $(tallyrun pass member.key)\" https://one.example:8640/v1/assets")]
 pub(crate) struct Args {
-    /// The secret key of a party, a governor or a validator
-    key: PathBuf,
+    /// The secret key of a party, a governor or a validator: a file or a pkcs11: URI
+    key: KeyArg,
     /// The validator to submit to, as network.json has it
     #[arg(long)]
     url: Option<String>,
@@ -36,9 +36,12 @@ pub(crate) struct Args {
 pub(crate) fn run(Args { key, url, lifetime, network }: Args, output: Output) -> Result<Exit> {
     let longest = Duration::from_millis(Pass::MAX_LIFETIME_MS);
     ensure!(lifetime <= longest, "validators refuse a pass that lasts for more than a day");
-    let key = KeyFile::read(&key)?.reader_key();
-    let (expiry, url) = (now() + lifetime.as_millis() as u64, url.unwrap_or_default());
-    let pass = Pass::sign(network.read()?.0.network, &key, expiry, &url);
+    let signer = key.open()?;
+    let key = signer.public();
+    let expiry = now() + lifetime.as_millis() as u64;
+    let url = Pass::hash_of(&url.unwrap_or_default());
+    let signature = signer.sign_now(&Pass::claim(network.read()?.0.network, key, expiry, url))?;
+    let pass = Pass { key, expiry, url, signature };
     output.print(&json!({ "pass": pass.to_string(), "expiry": pass.expiry }), pass);
     Ok(Exit::Done)
 }

@@ -59,13 +59,7 @@ pub(crate) enum Command {
         #[command(flatten)]
         connection: Connection,
     },
-    /// List a member's pending instructions and those that wait for it, as one validator says
-    Instructions {
-        /// The member's name or id
-        member: Party,
-        #[command(flatten)]
-        connection: Connection,
-    },
+    Instructions(instructions::list::Args),
     Obligations(obligations::Args),
     Notices(notices::Args),
     /// List the assets
@@ -121,10 +115,7 @@ pub(crate) async fn run(command: Command, output: Output) -> Result<Exit> {
             return notices::wait(awaited, &session, &Assets::current(&session).await, output)
                 .await;
         }
-        Command::Instructions { member, connection } => {
-            let session = connection.open()?;
-            instructions::list(member.id(&session).await?, &session, output).await?;
-        }
+        Command::Instructions(args) => instructions::list::run(args, output).await?,
         Command::Obligations(args) => obligations::run(args, output).await?,
         Command::Notices(args) => notices::run(args, output).await?,
         Command::Epoch { trust, wait_for, connection } => {

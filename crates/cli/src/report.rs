@@ -128,6 +128,10 @@ impl EnvelopeReport {
             let index = result.first_index as usize + position;
             let entries = self.envelope.as_ref().map(|envelope| &envelope.content().entries);
             lines.push(match entries.and_then(|entries| entries.get(position)) {
+                // To a back office, "settled" is the opposite of what these bring about.
+                Some(entry) if *outcome == Outcome::Settled && ends_a_trade(&entry.transaction) => {
+                    format!("done: {}", describe(&entry.transaction, assets))
+                }
                 Some(entry) => format!("{outcome}: {}", describe(&entry.transaction, assets)),
                 None => format!("{outcome}: transaction {index} of the block"),
             });
@@ -139,6 +143,10 @@ impl EnvelopeReport {
         lines.push(format!("  height {height}, index {index}, {}", witnesses(&certified.proof)));
         lines.join("\n")
     }
+}
+
+pub(crate) fn ends_a_trade(transaction: &Transaction) -> bool {
+    matches!(transaction, Transaction::Cancel(_) | Transaction::Waive(_))
 }
 
 pub(crate) fn not_known(refusal: Option<&Problem>, last_failure: Option<&str>) -> String {
@@ -171,7 +179,7 @@ impl AccountReport {
             return format!("there is no account {id} {proof}");
         };
         let frozen = if *frozen { ", frozen," } else { "" };
-        let mut lines = vec![format!("account {id} of member {member}{frozen} {proof}")];
+        let mut lines = vec![format!("account {id} of {}{frozen} {proof}", assets.member(*member))];
         lines.extend(holdings.iter().map(
             |&Holding { asset, amount }| match account.on_hold(asset) {
                 0 => format!("  {}", assets.show(asset, amount)),
@@ -217,8 +225,10 @@ pub(crate) fn describe(transaction: &Transaction, assets: &Assets) -> String {
             )
         }
         Cancel(ref it) => format!(
-            "cancel member {}'s instruction for trade {:?} with member {}",
-            it.member, it.trade, it.counterparty
+            "cancel the instruction of {} for trade {:?} with {}",
+            assets.member(it.member),
+            it.trade,
+            assets.member(it.counterparty)
         ),
         OpenAccount { member } => format!("open an account for member {member}"),
         Freeze { account } => format!("freeze account {account}"),

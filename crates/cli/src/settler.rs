@@ -41,12 +41,12 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<Exit> {
     let mut keys = args.signers.given(&session.genesis)?;
     if keys.is_empty() {
         ensure!(session.genesis.is_development(), "give the key to sign with: --key FILE");
-        keys.push(development_key());
+        keys.push(Arc::new(development_key().into()));
     }
     ensure!(keys.len() <= Settler::MAX_KEYS, "give at most {} keys", Settler::MAX_KEYS);
     let settler = Settler {
         client: session.client.clone(),
-        keys: keys.into_iter().map(|key| Arc::new(key) as Arc<dyn Signer>).collect(),
+        keys: keys.into_iter().map(|key| key as Arc<dyn Signer>).collect(),
         envelopes: args.envelopes.into(),
         timeout: session.timeout,
     };

@@ -1,21 +1,24 @@
 //! Which keys sign: those given, or on a development network those that the transactions need.
 
-use std::{collections::BTreeSet, path::PathBuf};
+use std::{collections::BTreeSet, sync::Arc};
 
 use anyhow::{Result, bail, ensure};
-use tallyrun_node::KeyFile;
 use tallyrun_protocol::{
     AccountId, Entry, Genesis, Opening, PartyId, SecretKey, Transaction, development,
 };
 
-use crate::{assets::Assets, session::Session};
+use crate::{
+    assets::Assets,
+    key::{Key, KeyArg},
+    session::Session,
+};
 
 #[derive(Default, clap::Args)]
 pub(crate) struct Signers {
-    /// A key to sign with; repeat it for several, of which the first pays for the bytes. A development network needs none
-    #[arg(long = "key", env = "TALLYRUN_KEY", value_name = "FILE")]
+    /// A key to sign with, as a file or a pkcs11: URI; repeat it for several, of which the first pays for the bytes. A development network needs none
+    #[arg(long = "key", env = "TALLYRUN_KEY", hide_env_values = true, value_name = "KEY")]
     #[arg(global = true, help_heading = "Signing")]
-    pub keys: Vec<PathBuf>,
+    pub keys: Vec<KeyArg>,
 }
 
 impl Signers {
@@ -24,21 +27,22 @@ impl Signers {
         entries: &[Entry],
         session: &Session,
         assets: &Assets,
-    ) -> Result<Vec<SecretKey>> {
+    ) -> Result<Vec<Arc<Key>>> {
         if self.keys.is_empty() {
             ensure!(session.genesis.is_development(), "give the key to sign with: --key FILE");
-            return development_keys(entries, session, assets).await;
+            let secrets = development_keys(entries, session, assets).await?;
+            return Ok(secrets.into_iter().map(|secret| Arc::new(secret.into())).collect());
         }
         self.given(&session.genesis)
     }
 
-    pub(crate) fn given(&self, genesis: &Genesis) -> Result<Vec<SecretKey>> {
-        let read = |path: &PathBuf| {
-            let file = KeyFile::read(path)?;
-            file.check_fit_for(genesis)?;
-            Ok(file.reader_key())
+    pub(crate) fn given(&self, genesis: &Genesis) -> Result<Vec<Arc<Key>>> {
+        let open = |place: &KeyArg| {
+            let key = place.open()?;
+            key.check_fit_for(genesis)?;
+            Ok(key)
         };
-        self.keys.iter().map(read).collect()
+        self.keys.iter().map(open).collect()
     }
 }
 

@@ -50,6 +50,24 @@ impl Client {
         self.pending(member, (whose, true), within).await
     }
 
+    /// One page of those, from the height and index at which the first arrived. A page of
+    /// [`PendingInstruction::PAGE`] may have more after it.
+    pub async fn pending_page(
+        &self,
+        member: PartyId,
+        whose: Whose,
+        from: (Height, u32),
+        within: Duration,
+    ) -> Result<Listed<Vec<PendingSide>>, ReadError> {
+        let ask = |validator, min_height| async move {
+            let page =
+                self.ask_instructions(validator, member, (whose, true), from, min_height).await?;
+            self.have_proven(validator, page.height).await?;
+            Ok(page)
+        };
+        self.read_state(Height(0), OPEN_PAGES, within, ask).await
+    }
+
     /// One page of the obligations that have not ended, on the word of whichever validator answers. One of
     /// [`ListedObligation::PAGE`] may have more after it: ask again `after` the last one's place.
     ///

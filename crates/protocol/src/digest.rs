@@ -1,6 +1,6 @@
 //! BLAKE3 hashes, each for a named purpose, and values that are known by theirs.
 
-use std::{ops::Deref, sync::Arc};
+use std::{io, ops::Deref, sync::Arc};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -33,6 +33,13 @@ impl Digest {
         let mut hasher = blake3::Hasher::new();
         hasher.update(PREFIX).update(purpose.as_bytes()).update(&[0]).update(bytes);
         Self(hasher.finalize().into())
+    }
+
+    /// The same over all that a reader gives.
+    pub fn of_reader(purpose: &str, reader: impl io::Read) -> io::Result<Self> {
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(PREFIX).update(purpose.as_bytes()).update(&[0]).update_reader(reader)?;
+        Ok(Self(hasher.finalize().into()))
     }
 
     /// The same over a value's canonical bytes.

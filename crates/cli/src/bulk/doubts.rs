@@ -10,7 +10,7 @@ use tallyrun_protocol::Transaction;
 use super::totals::Totals;
 use crate::{
     assets::{self, Unit},
-    files::MAY_BE_CUT,
+    table::MAY_BE_CUT,
 };
 
 /// A row's amounts as they are written, and how they are read.

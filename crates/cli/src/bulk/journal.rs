@@ -1,7 +1,7 @@
 //! What has been signed for a bulk file, and what came of it: a line of JSON for each event.
 //!
 //! An envelope is on disk before it is sent, and rows get a second envelope only when the first is
-//! proven to have expired. So no crash can make a row settle twice.
+//! proven to have expired or they are proven to have failed. So no crash can make a row settle twice.
 //!
 //! Retired keys could forge that proof for a run that has forgotten their epoch's end, as one with another home
 //! folder has. So the journal also names the latest end that was verified.
@@ -10,7 +10,7 @@ use std::{
     ffi::OsStr,
     fmt,
     fs::{File, TryLockError},
-    io::{BufRead, BufReader, ErrorKind, Read, Write},
+    io::{BufRead, BufReader, ErrorKind, Read, Seek, Write},
     os::unix::ffi::{OsStrExt, OsStringExt},
     path::{Path, PathBuf},
     sync::{Arc, Mutex, MutexGuard},
@@ -78,12 +78,16 @@ pub(crate) enum Event {
     Expired(Vec<ExpiryStatement>),
     /// Results that call rows unsent are about to be written.
     Unsent(Results),
+    /// The same for results that call rows failed.
+    Failed(Results),
     /// The id of the checkpoint that ended an epoch. It vouches for all ends before it.
     Ended(Digest),
+    /// All rows have results, and a round begins for those that have failed.
+    Again {},
 }
 
 /// A file of results, and the hash of what was put there.
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 pub(crate) struct Results {
     #[serde(with = "hex")]
     path: Vec<u8>,
@@ -91,15 +95,15 @@ pub(crate) struct Results {
 }
 
 impl Results {
-    pub(crate) fn new(path: &Path, bytes: &[u8]) -> Result<Self> {
+    pub(crate) fn new(path: &Path, content: impl Read) -> Result<Self> {
         let path = std::path::absolute(path)?.into_os_string().into_vec();
-        Ok(Self { path, content: Digest::of_bytes("bulk-results", bytes) })
+        Ok(Self { path, content: Digest::of_reader("bulk-results", content)? })
     }
 
     /// Unless the name has since been used for something else.
     pub(crate) fn remove(&self) -> Result<()> {
         let path = Path::new(OsStr::from_bytes(&self.path));
-        if path.is_file() && Self::new(path, &files::read(path)?)?.content == self.content {
+        if path.is_file() && Self::new(path, files::open(path)?)?.content == self.content {
             files::remove(path)?;
         }
         Ok(())
@@ -146,7 +150,9 @@ pub(crate) struct Journal {
     log: Arc<Mutex<Log>>,
     /// The results of the rows from the first on, an envelope at a time.
     pub certified: Vec<CertifiedResult>,
-    /// How many of those this run has verified itself.
+    /// Where among those each round but the first begins.
+    pub later_rounds: Vec<usize>,
+    /// How many of them this run has verified itself.
     pub confirmed: usize,
     /// The latest epoch that was known when it did.
     confirmed_in: Option<Epoch>,
@@ -154,6 +160,8 @@ pub(crate) struct Journal {
     pub in_doubt: Option<Envelope>,
     /// What earlier runs wrote that sending would make untrue.
     pub unsent: Vec<Results>,
+    /// What another round would make untrue.
+    pub failed: Vec<Results>,
     /// Of all that was signed. A false epoch's clock can put it far ahead, and its fate may be false too.
     pub latest_expiry: Option<Timestamp>,
 }
@@ -163,16 +171,16 @@ impl Journal {
     pub(crate) fn open(path: &Path, network: Digest, file: Digest) -> Result<Self> {
         let name = path.display();
         let opened = File::options().read(true).append(true).create(true).open(path);
-        let mut opened = opened.with_context(|| format!("cannot open the journal {name}"))?;
+        let opened = opened.with_context(|| format!("cannot open the journal {name}"))?;
         match opened.try_lock() {
             Err(TryLockError::WouldBlock) => bail!("another process holds {name}; wait for it"),
             locked => locked?,
         }
-        let mut bytes = Vec::new();
-        opened.read_to_end(&mut bytes)?;
+        let mut lines = BufReader::new(opened.try_clone()?);
         // A line without its end was never synced, so nothing was done on the strength of it.
-        bytes.truncate(bytes.iter().rposition(|&byte| byte == b'\n').map_or(0, |end| end + 1));
-        opened.set_len(bytes.len() as u64)?;
+        let whole_bytes = length_of_whole_lines(&mut lines)?;
+        opened.set_len(whole_bytes)?;
+        lines.rewind()?;
         // An earlier run may have died between a write and its sync.
         opened.sync_all()?;
         File::open(std::path::absolute(path)?.with_file_name(""))?.sync_all()?;
@@ -182,14 +190,16 @@ impl Journal {
         let mut journal = Self {
             log,
             certified,
+            later_rounds: Vec::new(),
             confirmed: 0,
             confirmed_in: None,
             in_doubt: None,
             unsent,
+            failed: Vec::new(),
             latest_expiry: None,
         };
-        for event in serde_json::Deserializer::from_slice(&bytes).into_iter() {
-            let event = event.with_context(|| {
+        for line in lines.split(b'\n') {
+            let event = serde_json::from_slice(&line?).with_context(|| {
                 format!("the journal {name} is damaged; find out what was paid before going on")
             })?;
             if let Event::Begun { network: theirs, file: begun } = event {
@@ -197,7 +207,7 @@ impl Journal {
             }
             journal.apply(event)?;
         }
-        if bytes.is_empty() {
+        if whole_bytes == 0 {
             journal.record(Event::Begun { network, file })?;
         }
         Ok(journal)
@@ -205,10 +215,6 @@ impl Journal {
 
     pub(crate) fn has_signed(&self) -> bool {
         self.latest_expiry.is_some()
-    }
-
-    pub(crate) fn rows_done(&self) -> usize {
-        self.certified.iter().map(|certified| certified.result.outcomes.len()).sum()
     }
 
     /// A run may learn only halfway that the keys which it has believed so far are retired.
@@ -250,6 +256,14 @@ impl Journal {
                 self.unsent.push(results);
                 return Ok(());
             }
+            Event::Failed(results) => {
+                self.failed.push(results);
+                return Ok(());
+            }
+            Event::Again {} => {
+                self.later_rounds.push(self.certified.len());
+                return Ok(());
+            }
             Event::Ended(id) => {
                 lock(&self.log).latest_end = Some(id);
                 return Ok(());
@@ -258,6 +272,16 @@ impl Journal {
         };
         Ok(())
     }
+}
+
+fn length_of_whole_lines(file: &mut impl BufRead) -> Result<u64> {
+    let mut length = 0;
+    let mut line = Vec::new();
+    while file.read_until(b'\n', &mut line)? > 0 && line.ends_with(b"\n") {
+        length += line.len() as u64;
+        line.clear();
+    }
+    Ok(length)
 }
 
 fn lock(log: &Mutex<Log>) -> MutexGuard<'_, Log> {
@@ -307,7 +331,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("journal");
         let mut journal = Journal::open(&path, Digest::ZERO, Digest::ZERO).unwrap();
-        let event = || Event::Unsent(Results::new(&path, b"").unwrap());
+        let event = || Event::Unsent(Results::new(&path, &b""[..]).unwrap());
         let writable = std::mem::replace(&mut lock(&journal.log).file, File::open(&path).unwrap());
         assert!(journal.record(event()).is_err());
         lock(&journal.log).file = writable;

@@ -1,18 +1,32 @@
 //! The file of results: where it goes, and what it says of each row.
 
 use std::{
+    collections::BTreeMap,
     fs,
+    io::Seek,
     path::{Path, PathBuf},
 };
 
 use anyhow::{Result, bail, ensure};
 use serde::Serialize;
+use serde_json::json;
 use tallyrun_protocol::{Digest, Entry, Envelope, Height, Reference};
+use tempfile::SpooledTempFile;
 
-use super::journal::{self, Journal};
-use crate::instructions;
+use super::{
+    fates::Fate,
+    journal::{self, Event, Journal, Results},
+    payer::Stop,
+    present::Present,
+    spool,
+};
+use crate::{
+    files, instructions,
+    output::{self, Exit, Output},
+    session::Session,
+};
 
-#[derive(Serialize)]
+#[derive(Default, Serialize)]
 pub(super) struct RowResult {
     row: usize,
     reference: Reference,
@@ -23,6 +37,10 @@ pub(super) struct RowResult {
     envelope: Option<Digest>,
     /// The id by which `tallyrun ending` finds the end of an instruction.
     instruction: Option<Digest>,
+    /// What has become of it since.
+    now: String,
+    #[serde(skip)]
+    has_failed: bool,
 }
 
 /// Where the results of `file` go. Whatever is there will be removed.
@@ -63,23 +81,152 @@ fn usual_path(file: &Path) -> PathBuf {
     file.with_added_extension("results.csv")
 }
 
-pub(super) fn rows(entries: &[Entry], journal: &Journal) -> impl Iterator<Item = RowResult> {
-    let certified = journal.certified.iter().enumerate().flat_map(|(nth, certified)| {
-        let (result, is_confirmed) = (&certified.result, nth < journal.confirmed);
-        result.outcomes.iter().zip(result.first_index..).map(move |(outcome, index)| {
-            if !is_confirmed {
-                return ("unknown".into(), None, Some(result.envelope));
-            }
-            (outcome.to_string(), Some((certified.height(), index)), Some(result.envelope))
+/// One run's results, as they are written and summed up.
+pub(super) struct Report {
+    path: PathBuf,
+    csv: csv::Writer<SpooledTempFile>,
+    pub stopped: Option<Stop>,
+    present: Present,
+    is_first_run: bool,
+    /// How many results the journal had before this run.
+    earlier_results: usize,
+    earlier_rows: usize,
+    rows: usize,
+    failures: usize,
+    counts: BTreeMap<String, usize>,
+    counts_now: BTreeMap<String, usize>,
+}
+
+impl Report {
+    pub(super) fn begin(path: PathBuf, journal: &Journal) -> Result<Self> {
+        // Once anything has been sent, earlier results may call rows unsent that are paid.
+        files::remove(&path)?;
+        journal.unsent.iter().try_for_each(Results::remove)?;
+        Ok(Self {
+            csv: csv::Writer::from_writer(spool::scratch_beside(&path)?),
+            path,
+            stopped: None,
+            present: Present::default(),
+            is_first_run: !journal.has_signed(),
+            earlier_results: journal.certified.len(),
+            earlier_rows: 0,
+            rows: 0,
+            failures: 0,
+            counts: BTreeMap::new(),
+            counts_now: BTreeMap::new(),
         })
-    });
-    let in_doubt = journal.in_doubt.iter().flat_map(|envelope| {
-        envelope.content().entries.iter().map(|_| ("unknown".into(), None, Some(envelope.id())))
-    });
-    let fates = certified.chain(in_doubt).chain(std::iter::repeat(("unsent".into(), None, None)));
-    entries.iter().zip(fates).zip(1..).map(|((entry, (result, place, envelope)), row)| {
-        let (height, index) = place.unzip();
-        let instruction = instructions::id_of(entry);
-        RowResult { row, reference: entry.reference, result, height, index, envelope, instruction }
-    })
+    }
+
+    /// The results of a first run are fresh, so it asks nothing.
+    pub(super) async fn learn_the_present(
+        &mut self,
+        entries: impl Iterator<Item = Result<Entry>>,
+        journal: &Journal,
+        session: &Session,
+    ) -> Result<()> {
+        if self.is_first_run {
+            return Ok(());
+        }
+        if self.stopped.is_some() {
+            self.present.give_up();
+            return Ok(());
+        }
+        for (entry, fate) in entries.zip(journal.fates()) {
+            if let (entry, Fate::Certified { outcome, height, .. }) = (entry?, fate) {
+                self.present.watch(&entry, outcome, height);
+            }
+        }
+        tokio::select! {
+            asked = self.present.ask(session) => if let Err(error) = asked {
+                output::note(format!("warning: cannot tell what has become of the instructions: {error:#}"));
+            },
+            _ = tokio::signal::ctrl_c() => self.stopped = Some(Stop::not_known("interrupted")),
+        }
+        Ok(())
+    }
+
+    pub(super) fn row(&mut self, entry: &Entry, fate: Fate) -> RowResult {
+        let mut row = RowResult {
+            reference: entry.reference,
+            instruction: instructions::id_of(entry),
+            ..RowResult::default()
+        };
+        match fate {
+            Fate::Certified { outcome, height, index, envelope, nth_result } => {
+                self.earlier_rows += usize::from(nth_result < self.earlier_results);
+                row.result = outcome.to_string();
+                row.has_failed = outcome.is_failure();
+                row.height = Some(height);
+                row.index = Some(index);
+                row.envelope = Some(envelope);
+            }
+            Fate::Unknown(envelope) => {
+                row.result = "unknown".into();
+                row.envelope = Some(envelope);
+            }
+            Fate::Unsent => row.result = "unsent".into(),
+        }
+        let now = fate.outcome().and_then(|outcome| self.present.of(entry, outcome));
+        row.now = now.unwrap_or(&row.result).into();
+        row
+    }
+
+    pub(super) fn add(&mut self, mut row: RowResult) -> Result<()> {
+        self.rows += 1;
+        self.failures += usize::from(row.has_failed);
+        row.row = self.rows;
+        self.csv.serialize(&row)?;
+        *self.counts.entry(row.result).or_default() += 1;
+        *self.counts_now.entry(row.now).or_default() += 1;
+        Ok(())
+    }
+
+    pub(super) fn finish(self, journal: &mut Journal, output: Output) -> Result<Exit> {
+        let Self { path, rows, counts, counts_now, earlier_rows: earlier, stopped, .. } = self;
+        let mut csv = self.csv.into_inner()?;
+        if counts.contains_key("unsent") {
+            csv.rewind()?;
+            journal.record(Event::Unsent(Results::new(&path, &mut csv)?))?;
+        } else if self.failures > 0 {
+            csv.rewind()?;
+            let results = Results::new(&path, &mut csv)?;
+            if !journal.failed.contains(&results) {
+                journal.record(Event::Failed(results))?;
+            }
+        }
+        csv.rewind()?;
+        files::replace_from(&path, csv)?;
+
+        let tally = |counts: &BTreeMap<String, usize>| {
+            Vec::from_iter(counts.iter().map(|(word, count)| format!("{count} {word}"))).join(", ")
+        };
+        let mut text = format!("{rows} rows: {}; see {}", tally(&counts_now), path.display());
+        if earlier > 0 {
+            text += &format!(
+                "\n{earlier} of them have their results from an earlier run, and were not sent again"
+            );
+        }
+        match &stopped {
+            Some(stop) => {
+                text += &format!("\nstopped: {}\nRun the same command again to go on.", stop.reason)
+            }
+            None if self.failures > 0 => {
+                text += &format!("\n{} failed; --again sends those once more", self.failures)
+            }
+            None => {}
+        }
+        let value = json!({
+            "rows": rows, "counts": counts, "now": counts_now, "earlier": earlier, "results": path,
+            "stopped": stopped.as_ref().map(|stop| &stop.reason),
+        });
+        output.print(&value, text);
+        Ok(match stopped {
+            Some(stop) => stop.exit,
+            None if counts.contains_key("unsent") || counts.contains_key("unknown") => {
+                Exit::NotKnown
+            }
+            None if self.failures > 0 => Exit::NotSettled,
+            None => Exit::Done,
+        })
+    }
 }

@@ -1,7 +1,8 @@
 //! What one row of a bulk file means.
 
+use std::borrow::Cow;
+
 use anyhow::{Context, Result, ensure};
-use serde::{Deserialize, de::IgnoredAny};
 use tallyrun_protocol::{
     AccountId, AssetId, Booking, Cancellation, Dated, Digest, Instruction, NewMark, Reference,
     SettlementSet, Side, TradeId, Transaction, Waiver,
@@ -11,43 +12,85 @@ use super::doubts::Amounts;
 use crate::{
     assets::{self, Assets, Unit},
     clearing::nonzero_part,
-    dates::SettlementDate,
-    instructions,
+    dates::{self, SettlementDate},
     parties::Party,
+    table::Cells,
 };
 
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-pub(super) struct Row {
+pub(super) const COLUMNS: &[&str] = &[
+    "kind",
+    "from",
+    "to",
+    "asset",
+    "quantity",
+    "cash",
+    "member",
+    "account",
+    "counterparty",
+    "trade",
+    "valid_until",
+    "hold",
+    "settle_on",
+    "currency",
+    "net",
+    "whole",
+    "revision",
+    "obligation",
+    "mark",
+    "reference",
+    "to_reference",
+    "linked",
+    "at_us",
+];
+
+const KINDS: &[(&str, Kind)] = &[
+    ("transfer", Kind::Transfer),
+    ("trade", Kind::Trade),
+    ("sweep", Kind::Sweep),
+    ("deliver", Kind::Deliver),
+    ("receive", Kind::Receive),
+    ("cancel", Kind::Cancel),
+    ("book", Kind::Book),
+    ("settle", Kind::Settle),
+    ("waive", Kind::Waive),
+];
+
+const MARKS: &[(&str, RowMark)] = &[
+    ("waived", RowMark::Waived),
+    ("last", RowMark::Last),
+    ("stopped", RowMark::Stopped),
+    ("none", RowMark::None),
+];
+
+pub(super) struct Row<'a> {
     kind: Kind,
     from: Option<AccountId>,
     to: Option<AccountId>,
-    asset: Option<String>,
-    quantity: Option<String>,
-    cash: Option<String>,
+    asset: Option<&'a str>,
+    quantity: Option<Cow<'a, str>>,
+    cash: Option<Cow<'a, str>>,
     member: Option<Party>,
     account: Option<AccountId>,
     counterparty: Option<Party>,
     trade: Option<TradeId>,
-    valid_until: Option<String>,
+    valid_until: Option<&'a str>,
     pub hold: Option<bool>,
     settle_on: Option<SettlementDate>,
-    currency: Option<String>,
+    currency: Option<&'a str>,
     net: Option<bool>,
     whole: Option<bool>,
     revision: Option<u8>,
     /// One id, or for a set several with spaces between them.
-    obligation: Option<String>,
+    obligation: Option<&'a str>,
     mark: Option<RowMark>,
     pub reference: Option<Reference>,
     pub to_reference: Option<Reference>,
     pub linked: Option<bool>,
-    /// Lets a trace serve as a bulk file. A trace has no symbols: its assets are ids.
-    at_us: Option<IgnoredAny>,
+    /// A trace can serve as a bulk file. It has no symbols: its assets are ids.
+    is_of_a_trace: bool,
 }
 
-#[derive(Clone, Copy, PartialEq, Deserialize)]
-#[serde(rename_all = "snake_case")]
+#[derive(Clone, Copy, PartialEq)]
 enum Kind {
     Transfer,
     Trade,
@@ -60,8 +103,7 @@ enum Kind {
     Waive,
 }
 
-#[derive(Clone, Copy, PartialEq, Deserialize)]
-#[serde(rename_all = "snake_case")]
+#[derive(Clone, Copy, PartialEq)]
 enum RowMark {
     Waived,
     Last,
@@ -73,7 +115,35 @@ fn given<T>(value: Option<T>, column: &str) -> Result<T> {
     value.with_context(|| format!("this kind of row needs `{column}`"))
 }
 
-impl Row {
+impl<'a> Row<'a> {
+    pub(super) fn new(cells: &Cells<'a>) -> Result<Self> {
+        Ok(Self {
+            kind: cells.word("kind", KINDS)?.context("kind: it is empty")?,
+            from: cells.get("from")?,
+            to: cells.get("to")?,
+            asset: cells.text("asset"),
+            quantity: cells.amount("quantity")?,
+            cash: cells.amount("cash")?,
+            member: cells.get("member")?,
+            account: cells.get("account")?,
+            counterparty: cells.get("counterparty")?,
+            trade: cells.get("trade")?,
+            valid_until: cells.text("valid_until"),
+            hold: cells.flag("hold")?,
+            settle_on: cells.get("settle_on")?,
+            currency: cells.text("currency"),
+            net: cells.flag("net")?,
+            whole: cells.flag("whole")?,
+            revision: cells.get("revision")?,
+            obligation: cells.text("obligation"),
+            reference: cells.get("reference")?,
+            to_reference: cells.get("to_reference")?,
+            linked: cells.flag("linked")?,
+            mark: cells.word("mark", MARKS)?,
+            is_of_a_trace: cells.text("at_us").is_some(),
+        })
+    }
+
     /// A column that the kind does not use must be empty, lest its author believe that it counts.
     pub(super) fn transaction(&mut self, assets: &Assets) -> Result<Transaction> {
         let transaction = match self.kind {
@@ -165,7 +235,8 @@ impl Row {
             quantity,
             cash,
             trade,
-            valid_until: instructions::time(&given(self.valid_until.take(), "valid_until")?)?,
+            valid_until: dates::deadline(given(self.valid_until.take(), "valid_until")?)
+                .context("valid_until")?,
             hold: self.hold.take().unwrap_or(false),
         })
     }
@@ -202,10 +273,10 @@ impl Row {
     }
 
     fn waiver(&mut self, assets: &Assets) -> Result<Waiver> {
-        let member = assets.party(given(self.member.take(), "member")?)?;
+        let member = assets.party(given(self.member.take(), "member")?).context("member")?;
         let [obligation] =
             self.obligations()?.try_into().ok().context("a waiver has one obligation")?;
-        let signed = |unit: Unit, text: Option<&String>, column: &'static str| -> Result<i128> {
+        let signed = |unit: Unit, text: Option<&Cow<str>>, column: &'static str| -> Result<i128> {
             let text = given(text, column)?;
             let (sign, digits) = text.strip_prefix('-').map_or((1, &**text), |digits| (-1, digits));
             Ok(sign * i128::from(unit.value(digits).context(column)?))
@@ -224,19 +295,21 @@ impl Row {
 
     fn trade_and_members(&mut self, assets: &Assets) -> Result<Cancellation> {
         Ok(Cancellation {
-            member: assets.party(given(self.member.take(), "member")?)?,
-            counterparty: assets.party(given(self.counterparty.take(), "counterparty")?)?,
+            member: assets.party(given(self.member.take(), "member")?).context("member")?,
+            counterparty: assets
+                .party(given(self.counterparty.take(), "counterparty")?)
+                .context("counterparty")?,
             trade: given(self.trade.take(), "trade")?,
         })
     }
 
     fn unit(&self, assets: &Assets) -> Result<Unit> {
-        let prefix = if self.at_us.is_some() { "id:" } else { "" };
-        assets.unit(&format!("{prefix}{}", given(self.asset.as_ref(), "asset")?))
+        let prefix = if self.is_of_a_trace { "id:" } else { "" };
+        assets.unit(&format!("{prefix}{}", given(self.asset, "asset")?)).context("asset")
     }
 
     fn cash_unit(&self, assets: &Assets) -> Result<Unit> {
-        assets.currency_for(self.unit(assets)?, self.currency.as_deref())
+        assets.currency_for(self.unit(assets)?, self.currency).context("currency")
     }
 
     /// Without the sign that a waiver's may have.
@@ -253,6 +326,10 @@ impl Row {
 
     fn amounts(&self, assets: &Assets) -> Result<(AssetId, u64, u64)> {
         let unit = self.unit(assets)?;
+        ensure!(
+            self.quantity.is_some() || self.kind == Kind::Sweep,
+            "quantity: it is empty or missing"
+        );
         let quantity = unit.value(self.quantity.as_deref().unwrap_or("0")).context("quantity")?;
         let cash = self.cash.as_deref().filter(|text| !assets::is_free(text));
         let cash = self.cash_unit(assets)?.value(cash.unwrap_or("0")).context("cash")?;

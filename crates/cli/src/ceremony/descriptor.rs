@@ -5,7 +5,6 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, ensure};
 use http::Uri;
 use serde::{Deserialize, Serialize};
-use tallyrun_node::KeyFile;
 use tallyrun_protocol::{Digest, Signature, Validator};
 
 use crate::{files, network::Listing, output::Output};
@@ -44,7 +43,7 @@ pub(crate) struct Descriptor {
 }
 
 pub(crate) fn run(args: Args, output: Output) -> Result<()> {
-    let file = KeyFile::read(&args.key)?;
+    let file = crate::key::read_validators(&args.key)?;
     ensure!(!file.development, "everybody knows a development key; make one with `keys new`");
     let keys = file.validator_keys()?;
     let Args { network_name, name, peer, api, .. } = args;

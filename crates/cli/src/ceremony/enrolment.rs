@@ -2,24 +2,21 @@
 //!
 //! The network's hash is not known yet, so the proof signs its name.
 
-use std::path::PathBuf;
-
 use anyhow::{Context, Error, Result, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use tallyrun_node::KeyFile;
 use tallyrun_protocol::{Digest, MandateLimits, PartyName, PublicKey};
 
-use crate::output::Output;
+use crate::{key::KeyArg, output::Output};
 
 /// Print your line of parties.csv, which holds no secret
 #[derive(clap::Args)]
 #[command(after_help = "Example:
   tallyrun genesis enrol --key party.key --network-name quayline --name alder --role member")]
 pub(crate) struct Args {
-    /// The party's or governor's secret key
-    #[arg(long, value_name = "FILE")]
-    key: PathBuf,
+    /// The party's or governor's secret key: a file or a pkcs11: URI
+    #[arg(long)]
+    key: KeyArg,
     /// The network to be founded
     #[arg(long, value_name = "NAME")]
     network_name: String,
@@ -72,15 +69,18 @@ pub(crate) fn run(
     Args { key, network_name, name, role, venues }: Args,
     output: Output,
 ) -> Result<()> {
-    let file = KeyFile::read(&key)?;
-    ensure!(!file.development, "everybody knows a development key; make one with `keys new`");
+    let signer = key.open_as_party()?;
+    ensure!(
+        !signer.is_development(),
+        "everybody knows a development key; make one with `keys new`"
+    );
     name.parse::<PartyName>().map_err(Error::msg)?;
     for venue in &venues {
         mandate(venue)?.0.parse::<PartyName>().map_err(Error::msg)?;
     }
-    let (secret, venues) = (file.party_key()?, venues.join(" "));
-    let key = secret.public();
-    let proof = secret.sign(&digest(&network_name, &name, role, key, &venues));
+    let venues = venues.join(" ");
+    let key = signer.public();
+    let proof = signer.sign_now(&digest(&network_name, &name, role, key, &venues))?;
     let line = format!("{name},{},{key},{proof},{venues}", format!("{role:?}").to_lowercase());
     let value = json!({ "name": name, "role": role, "key": key, "proof": proof, "venues": venues });
     output.print(&value, line);

@@ -1,32 +1,22 @@
 //! The CSV files of parties and assets. They name parties; the genesis numbers them.
 
-use std::{collections::HashMap, fs::File, os::unix::fs::FileExt, path::Path};
+use std::{collections::HashMap, path::Path};
 
 use anyhow::{Context, Error, Result, bail, ensure};
-use serde::Deserialize;
-use tallyrun_protocol::{Asset, Mandate, Party, PartyId, PublicKey, Role, Signature, Symbol};
+use tallyrun_protocol::{Asset, Mandate, Party, PartyId, PublicKey, Role};
 
 use super::enrolment::{self, FounderRole};
-use crate::files::{self, MAY_BE_CUT};
+use crate::{
+    files,
+    table::{MAY_BE_CUT, Others, Table},
+};
 
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct PartyRow {
-    name: String,
-    role: FounderRole,
-    key: PublicKey,
-    proof: Signature,
-    #[serde(default)]
-    venues: String,
-}
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct AssetRow {
-    symbol: Symbol,
-    decimals: u8,
-    issuer: String,
-}
+const ROLES: &[(&str, FounderRole)] = &[
+    ("member", FounderRole::Member),
+    ("venue", FounderRole::Venue),
+    ("issuer", FounderRole::Issuer),
+    ("governor", FounderRole::Governor),
+];
 
 #[derive(Default)]
 pub(crate) struct Parties {
@@ -37,65 +27,61 @@ pub(crate) struct Parties {
 }
 
 impl Parties {
-    pub(crate) fn read(path: &Path, network_name: &str) -> Result<Self> {
-        let (mut all, bytes) = (Self::default(), files::read(path)?);
-        files::parse_csv(path, &bytes, |row: PartyRow, _| {
-            let signed = enrolment::digest(network_name, &row.name, row.role, row.key, &row.venues);
+    pub(crate) fn read(path: &Path, network_name: &str, others: Others) -> Result<Self> {
+        let columns = &["name", "role", "key", "proof", "venues"];
+        let table = Table { columns, required: &columns[..4], amounts: &[], others };
+        let bytes = files::read(path)?;
+        let mut all = Self::default();
+        table.read(path, &bytes[..], |cells| {
+            let name: String = cells.required("name")?;
+            let role = cells.word("role", ROLES)?.context("role: it is empty")?;
+            let key: PublicKey = cells.required("key")?;
+            let venues = cells.text("venues").unwrap_or_default();
+            let signed = enrolment::digest(network_name, &name, role, key, venues);
             ensure!(
-                row.key.is_sound() && row.key.verifies(&signed, &row.proof),
+                key.is_sound() && key.verifies(&signed, &cells.required("proof")?),
                 "the proof does not fit this line in the network `{network_name}`; ask its author \
                  for a fresh one from `tallyrun genesis enrol`"
             );
-            all.add(row)
+            all.add(name, role, key).context("name")
         })?;
         // A second pass, because a member may stand above its venue.
-        files::parse_csv(path, &bytes, |row: PartyRow, _| {
-            for venue in row.venues.split_whitespace() {
-                let member = all.find(&row.name, Role::Member)?;
-                let (venue, limits) = enrolment::mandate(venue)?;
-                all.mandates.push(Mandate { member, venue: all.find(venue, Role::Venue)?, limits });
+        table.read(path, &bytes[..], |cells| {
+            for venue in cells.text("venues").unwrap_or_default().split_whitespace() {
+                let member =
+                    all.find(&cells.required::<String>("name")?, Role::Member).context("venues")?;
+                let (venue, limits) = enrolment::mandate(venue).context("venues")?;
+                let venue = all.find(venue, Role::Venue).context("venues")?;
+                all.mandates.push(Mandate { member, venue, limits });
             }
             Ok(())
         })?;
         Ok(all)
     }
 
-    pub(crate) fn read_assets(&self, path: &Path) -> Result<Vec<Asset>> {
-        files::parse_csv(path, &files::read(path)?, |row: AssetRow, unended| {
-            let AssetRow { symbol, decimals, issuer } = row;
+    pub(crate) fn read_assets(&self, path: &Path, others: Others) -> Result<Vec<Asset>> {
+        let columns = &["symbol", "decimals", "issuer"];
+        let table = Table { columns, required: columns, amounts: &[], others };
+        let mut assets = Vec::new();
+        table.read(path, files::open(path)?, |cells| {
+            let issuer: String = cells.required("issuer")?;
             let is_longer = |name: &String| *name != issuer && name.starts_with(&issuer);
             let could_go_on =
                 |column: &&str| *column != "issuer" || self.by_name.keys().any(is_longer);
-            if let Some(column) = unended.filter(could_go_on) {
+            if let Some(column) = cells.unended.filter(could_go_on) {
                 bail!("{column}: {MAY_BE_CUT}");
             }
-            Ok(Asset { symbol, decimals, issuer: self.find(&issuer, Role::Issuer)? })
-        })
+            assets.push(Asset {
+                symbol: cells.required("symbol")?,
+                decimals: cells.required("decimals")?,
+                issuer: self.find(&issuer, Role::Issuer).context("issuer")?,
+            });
+            Ok(())
+        })?;
+        Ok(assets)
     }
 
-    /// For a new genesis only: a validator must go on reading whatever file its genesis names.
-    pub(crate) fn check_balances_are_whole(&self, path: &Path) -> Result<()> {
-        let name = path.display();
-        let unreadable = || format!("cannot read {name}");
-        let file = File::open(path).with_context(unreadable)?;
-        let mut reader = csv::Reader::from_reader(&file);
-        let has_rows = reader.byte_records().next().is_some();
-        ensure!(
-            has_rows || self.parties.iter().all(|party| party.role != Role::Member),
-            "{name} has no rows below its header, so no member would have an account; get the whole \
-             file, or give an empty account a row with the amount 0"
-        );
-        if has_rows {
-            let column = reader.headers().with_context(unreadable)?.iter().next_back();
-            let mut last = [0];
-            file.read_exact_at(&mut last, file.metadata()?.len() - 1).with_context(unreadable)?;
-            let column = column.unwrap_or_default();
-            ensure!(files::ends_a_cell(&last[0]), "{name}, last line: {column}: {MAY_BE_CUT}");
-        }
-        Ok(())
-    }
-
-    fn add(&mut self, PartyRow { name, role, key, .. }: PartyRow) -> Result<()> {
+    fn add(&mut self, name: String, role: FounderRole, key: PublicKey) -> Result<()> {
         let role = match role {
             FounderRole::Member => Role::Member,
             FounderRole::Venue => Role::Venue,

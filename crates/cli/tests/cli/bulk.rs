@@ -177,7 +177,7 @@ fn nobody_is_told_to_mend_a_file_whose_journal_has_begun() {
     let _devnet = shell.devnet("--validators 1");
     let rows = "kind,from,to,asset,quantity\ntransfer,100,101,S101,1.000\ntransfer,100,101,USD,12";
     shell.write("day.csv", rows);
-    shell.fails("submit day.csv", "line 2: quantity");
+    assert!(shell.expect(1, "submit day.csv").contains("line 2: quantity"));
     begin_journal(&shell, "day.csv");
     shell.ok("submit day.csv");
     assert_eq!(shell.json("submit day.csv")["earlier"], 2);

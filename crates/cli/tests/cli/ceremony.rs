@@ -173,7 +173,7 @@ fn a_bad_input_is_named() {
     let [assets, balances] = ["assets.csv", "balances.csv"].map(|name| shell.read(name));
     let faults = [
         ("alder.json", "http://127.0.0.1", "http://127.0.0.2", "changed after it was signed"),
-        ("parties.csv", venue, "", "parties.csv, line 3: no venue is named `venue`"),
+        ("parties.csv", venue, "", "parties.csv, line 3: venues: no venue is named `venue`"),
         ("parties.csv", ",venue\n", ",bank\n", "parties.csv, line 3: the proof does not fit"),
         ("parties.csv", seller.trim(), known.trim(), "the proof does not fit"),
         ("parties.csv", "venues\n", &with_known_key, "holds a development key"),
@@ -181,7 +181,7 @@ fn a_bad_input_is_named() {
         ("balances.csv", "1,1,0", "1,2,0", "not a member"),
         ("balances.csv", "0,0,1,500\n1,1,0,1000000\n", "", "balances.csv has no rows"),
         ("balances.csv", &balances, "", "balances.csv has no rows"),
-        ("balances.csv", "1000000\n", "100", "balances.csv, last line: amount: the file stops"),
+        ("balances.csv", "1000000\n", "100", "balances.csv, line 3: amount: the file stops"),
         ("assets.csv", &assets, "issuer,symbol,decimals\nbank,EUR,1", "line 2: decimals: the file"),
     ];
     for (file, right, wrong, reason) in faults {
@@ -194,6 +194,25 @@ fn a_bad_input_is_named() {
     shell.fails(&format!("{assemble} alder.json"), "shares its name");
     shell.write("assets.csv", assets.trim_end());
     shell.ok(&assemble);
+}
+
+#[test]
+fn files_that_a_spreadsheet_has_saved_give_the_same_genesis() {
+    let shell = Shell::new();
+    prepare(&shell);
+    let assemble = format!("{ASSEMBLE} --validators alder.json --ignore note");
+    let plain = shell.json(&assemble);
+    assert!(!shell.path("opening-balances.csv").exists());
+    for name in ["parties.csv", "assets.csv", "balances.csv"] {
+        let text = shell.read(name).replace(",member,", ",MEMBER,").replace(',', " ; ");
+        let (header, rows) = text.split_once('\n').unwrap();
+        let rows = rows.replace('\n', ";ours\r\n");
+        shell.write(name, &format!("\u{feff}{};Note\r\n{rows};;;\r\n", header.to_uppercase()));
+    }
+    assert_eq!(shell.json(&assemble)["network"], plain["network"]);
+    for balances in ["balances.csv", "opening-balances.csv"] {
+        assert_eq!(shell.json(&format!("genesis show genesis.json --balances {balances}")), plain);
+    }
 }
 
 #[test]

@@ -52,7 +52,7 @@ fn an_instruction_that_is_cancelled_or_expires_leaves_nothing_held() {
          receive,0,100,1,T-3,S102,10,523.00,{tomorrow},true,\n\
          cancel,0,,1,T-3,,,,,,\n", tomorrow = time_in(DAY)),
     );
-    assert!(shell.ok("submit day.csv").contains("2 pending, 1 settled"));
+    assert!(shell.ok("submit day.csv").contains("1 done, 2 pending"));
     let results = shell.read("day.results.csv");
     let rows = Vec::from_iter(results.lines().map(|line| Vec::from_iter(line.split(','))));
     assert_eq!(rows[1][..3], ["1", "007", "pending"]);

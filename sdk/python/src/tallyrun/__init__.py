@@ -16,6 +16,7 @@ from .errors import (
     OtherEndError,
     Problem,
     RefusedError,
+    SignerError,
     TallyrunError,
     UnknownEpochError,
 )
@@ -32,7 +33,7 @@ from .events import (
     Replaced,
 )
 from .genesis import Genesis
-from .keys import SecretKey, Signer
+from .keys import SecretKey, Signer, prove
 from .lists import Listed
 from .notices import (
     Cancelled,
@@ -63,6 +64,7 @@ from .parties import (
     SetQuotas,
     Suspend,
 )
+from .pkcs11 import Pkcs11Signer
 from .proofs import Certified, CertifiedBlock, CertifiedNotice, Executed, ExpiryStatement, Outcome
 from .reconfiguration import (
     AdmitObserver,
@@ -192,6 +194,7 @@ __all__ = [
     "Parameters",
     "PendingInstruction",
     "PendingSide",
+    "Pkcs11Signer",
     "Posting",
     "Problem",
     "Propose",
@@ -219,6 +222,7 @@ __all__ = [
     "Settled",
     "Side",
     "Signer",
+    "SignerError",
     "Stopped",
     "Suspend",
     "Sweep",
@@ -235,4 +239,5 @@ __all__ = [
     "Waive",
     "Waived",
     "Withdraw",
+    "prove",
 ]

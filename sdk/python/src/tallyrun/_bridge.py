@@ -23,6 +23,7 @@ from .errors import (
     MalformedError,
     Problem,
     RefusedError,
+    SignerError,
     TallyrunError,
 )
 from .keys import Signer, checked_signature
@@ -167,6 +168,8 @@ def unwrap(result: bytes) -> Any:
             raise MalformedError(message)
         case {"kind": "closed", "message": message}:
             raise RuntimeError(message)
+        case {"kind": "signer", "message": message}:
+            raise SignerError(message)
         case {"kind": "deadline", "message": message}:
             raise DeadlineError(message)
         case {"kind": "refused", "detail": problem}:

@@ -23,6 +23,10 @@ class MalformedError(TallyrunError, ValueError):
     """A value has no canonical bytes, or bytes stand for no value."""
 
 
+class SignerError(TallyrunError):
+    """A token could not be opened, has failed, or has not answered in time."""
+
+
 class ForgeryError(TallyrunError):
     """An answer does not prove what it claims."""
 

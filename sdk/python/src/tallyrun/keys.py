@@ -13,19 +13,19 @@ from ._hashing import digest
 from .errors import MalformedError
 from .parties import KeyUse, ProvenKey
 
-_NAMESPACE = b"\x08tallyrun"
+NAMESPACE = b"\x08tallyrun"
 
 
 def verifies(key: bytes, signed: bytes, signature: bytes) -> bool:
     try:
-        VerifyKey(key).verify(_NAMESPACE + signed, signature)
+        VerifyKey(key).verify(NAMESPACE + signed, signature)
     except BadSignatureError:
         return False
     return True
 
 
 class Signer(Protocol):
-    """Whatever can sign for a party: a ``SecretKey``, or a key in an HSM or a signing service."""
+    """Whatever can sign for a party: a ``SecretKey``, a ``Pkcs11Signer`` or a signing service."""
 
     @property
     def public(self) -> bytes: ...
@@ -40,6 +40,12 @@ def checked_signature(signer: Signer, signed: bytes) -> bytes:
     if not isinstance(signer, SecretKey) and not verifies(signer.public, signed, signature):
         raise MalformedError(f"the signature made for {signer.public.hex()} does not verify")
     return signature
+
+
+def prove(signer: Signer, network: bytes, usage: KeyUse) -> ProvenKey:
+    """Any signer's public key, with the proof of possession that the ledger asks of a new key."""
+    signed = digest("possession", network + encode(usage, KeyUse) + signer.public)
+    return ProvenKey(signer.public, checked_signature(signer, signed))
 
 
 def sign_pass(signer: Signer, network: bytes, expiry: int, url: str) -> str:
@@ -79,12 +85,11 @@ class SecretKey:
 
     def sign(self, signed: bytes) -> bytes:
         """Signs a digest, such as an envelope's id."""
-        return self._key.sign(_NAMESPACE + signed).signature
+        return self._key.sign(NAMESPACE + signed).signature
 
     def prove(self, network: bytes, usage: KeyUse) -> ProvenKey:
         """The public key, with the proof of possession without which the ledger accepts none."""
-        signed = digest("possession", network + encode(usage, KeyUse) + self.public)
-        return ProvenKey(self.public, self.sign(signed))
+        return prove(self, network, usage)
 
     def sign_pass(self, network: bytes, expiry: int, url: str = "") -> str:
         """The bearer token that lets its holder read as this party until ``expiry``.

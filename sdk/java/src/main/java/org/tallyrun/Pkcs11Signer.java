@@ -8,7 +8,8 @@ import java.util.HexFormat;
  * the mechanism {@code CKM_EDDSA}.
  *
  * <p>It signs on one session, one message at a time. After a failure it logs in again at the next
- * signature, and keeps the PIN in memory for that. It never repeats a PIN that was refused.
+ * signature, and keeps the PIN in memory for that. It never repeats a PIN that was refused. A call
+ * fails if the token has not answered within 20 seconds, or within the {@code timeout} of the URI.
  */
 public final class Pkcs11Signer implements Signer, AutoCloseable {
   private final long id;
@@ -29,8 +30,21 @@ public final class Pkcs11Signer implements Signer, AutoCloseable {
    * @throws SignerException if any of them is wrong
    */
   public static Pkcs11Signer open(Path module, String token, String key, char[] pin) {
+    return openAt(Json.object("module", module.toString(), "token", token, "key", key, "pin", pin));
+  }
+
+  /**
+   * The same by a URI, as the command line's {@code --key} takes it.
+   *
+   * @param uri such as {@code pkcs11:token=broker;object=settlement?timeout=5s}
+   * @throws SignerException if it names no key, or several
+   */
+  public static Pkcs11Signer open(String uri) {
+    return openAt(uri);
+  }
+
+  private static Pkcs11Signer openAt(Object location) {
     long id = Bridge.newId();
-    var location = Json.object("module", module.toString(), "token", token, "key", key, "pin", pin);
     String publicKey = Bridge.request("open_token", "id", id, "location", location).asText();
     return new Pkcs11Signer(id, new PublicKey(publicKey));
   }

@@ -1,0 +1,110 @@
+//! What has become of a file's rows since their results: an instruction that was `pending` may have settled.
+//!
+//! All of it comes from certified notices. That there is no later one is a validator's word.
+
+use std::collections::{BTreeMap, HashMap};
+
+use anyhow::{Context, Result};
+use tallyrun_protocol::{
+    CertifiedNotice, Change, Digest, Entry, Height, Outcome, PartyId, What, api::PartyStatus,
+};
+
+use crate::{instructions, report, session::Session};
+
+#[derive(Default)]
+pub(super) struct Present {
+    /// The members whose instructions may have gone further, each with the height of its first.
+    members: BTreeMap<PartyId, Height>,
+    /// By instruction: its end, and the obligation that it went into.
+    ends: HashMap<Digest, (&'static str, Option<Digest>)>,
+    obligations: HashMap<Digest, &'static str>,
+    is_unknown: bool,
+}
+
+impl Present {
+    pub(super) fn watch(&mut self, entry: &Entry, outcome: Outcome, height: Height) {
+        if let Some((instruction, _)) = entry.transaction.instruction()
+            && matches!(outcome, Outcome::Pending | Outcome::Matched)
+        {
+            let first = self.members.entry(instruction.member).or_insert(height);
+            *first = height.min(*first);
+        }
+    }
+
+    pub(super) async fn ask(&mut self, session: &Session) -> Result<()> {
+        if self.members.is_empty() {
+            return Ok(());
+        }
+        self.give_up();
+        let Session { client, timeout, .. } = session;
+        let parties = client.list::<Vec<PartyStatus>>("/v1/parties", *timeout).await?.list;
+        for (member, since) in std::mem::take(&mut self.members) {
+            let party = parties.get(member.0 as usize);
+            let count = party.with_context(|| format!("member {member} is not listed"))?.notices;
+            let first = first_since(since, member, count, session).await?;
+            let mut notices = client.notices(member, first);
+            for _ in first..count {
+                self.learn(&notices.next(*timeout).await?);
+            }
+        }
+        self.is_unknown = false;
+        Ok(())
+    }
+
+    pub(super) fn give_up(&mut self) {
+        self.is_unknown = true;
+    }
+
+    fn learn(&mut self, CertifiedNotice { notice, .. }: &CertifiedNotice) {
+        for ending in &notice.endings {
+            self.ends.insert(ending.instruction.id(), (ending.end.name(), None));
+        }
+        for event in &notice.events {
+            match &event.what {
+                What::Instruction { end, instruction } => {
+                    self.ends.insert(instruction.id(), (end.name(), instruction.obligation(*end)));
+                }
+                What::Obligation { change: Change::Marked, .. } => {}
+                What::Obligation { change, obligation } => {
+                    let is_part = *change == Change::Settled && !change.ends(obligation);
+                    let state = if is_part { "settled_in_part" } else { change.name() };
+                    self.obligations.insert(obligation.id, state);
+                }
+            }
+        }
+    }
+
+    /// Nothing, if the outcome still says it all.
+    pub(super) fn of(&self, entry: &Entry, outcome: Outcome) -> Option<&'static str> {
+        match outcome {
+            Outcome::Settled if report::ends_a_trade(&entry.transaction) => Some("done"),
+            Outcome::Pending | Outcome::Matched if self.is_unknown || !self.ends.is_empty() => {
+                let id = instructions::id_of(entry)?;
+                if self.is_unknown {
+                    return Some("unknown");
+                }
+                let (end, obligation) = self.ends.get(&id)?;
+                Some(obligation.and_then(|id| self.obligations.get(&id)).unwrap_or(end))
+            }
+            _ => None,
+        }
+    }
+}
+
+/// The number of the member's first notice at or above a height. It searches back from the newest, since
+/// validators may have dropped the oldest.
+async fn first_since(since: Height, member: PartyId, count: u64, session: &Session) -> Result<u64> {
+    let mut candidates = 0..count;
+    let mut step = 1;
+    while !candidates.is_empty() {
+        let middle = candidates.start.midpoint(candidates.end);
+        let probe = candidates.end.saturating_sub(step).max(middle);
+        if session.client.notices(member, probe).next(session.timeout).await?.height() < since {
+            candidates.start = probe + 1;
+        } else {
+            candidates.end = probe;
+            step = step.saturating_mul(2);
+        }
+    }
+    Ok(candidates.end)
+}
