@@ -300,7 +300,7 @@ def test_a_bulk_file_repeats_no_result_that_only_retired_keys_vouch_for(network,
     subprocess.check_call(command, env={"XDG_STATE_HOME": str(tmp_path / "sound")})
     assert submit(network.folder, "sound") == 6
     assert ",unknown," in results.read_text()
-    assert "done by an earlier run" not in capfd.readouterr().out
+    assert "from an earlier run" not in capfd.readouterr().out
 
     def all_but_assets(path: str, body: bytes) -> tuple[int, bytes]:
         if "/assets" not in path:
