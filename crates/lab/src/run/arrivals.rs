@@ -1,25 +1,20 @@
 //! When each member means to send what. It depends on nothing that the network does.
 
-use std::{collections::BTreeMap, iter::Peekable, sync::Arc, vec};
+use std::vec;
 
 use anyhow::Result;
-use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tallyrun_protocol::{PartyId, Timestamp, development::MEMBERS};
+use tallyrun_protocol::{PartyId, development::MEMBERS};
 
-use super::scenario::Load;
+use super::{scenario::Load, stories};
 use crate::{
     market::Market,
-    matched::{Matched, Message},
     trace::{self, Row},
 };
 
 /// The member that sends the larger part of everything, in a phase that has one.
 pub(crate) const DOMINANT: PartyId = PartyId(0);
-
-/// How much of the load is turned into instructions at a time.
-const SLICE_US: u64 = 10_000;
 
 /// One member's rows, by rising time.
 pub(crate) type Arrivals = Box<dyn Iterator<Item = Row> + Send>;
@@ -47,89 +42,9 @@ pub(crate) fn of_market(load: &Load, accounts: u64, seed: u64) -> Result<Vec<Arr
     };
     let members = (0..MEMBERS).map(PartyId).map(of_member).collect();
     Ok(match load.matched {
-        Some(matched) => as_instructions(members, matched, seed),
+        Some(matched) => stories::as_instructions(members, matched, seed)?,
         None => members,
     })
-}
-
-/// Each trade's later instruction is sent when the trade would have been. Validity counts from time 0.
-fn as_instructions(drawn: Vec<Arrivals>, matched: Matched, seed: u64) -> Vec<Arrivals> {
-    let stories = Arc::new(Mutex::new(Stories {
-        drawn: drawn.into_iter().map(Iterator::peekable).collect(),
-        matched,
-        rng: ChaCha8Rng::seed_from_u64(seed.rotate_left(32)),
-        told: 0,
-        until_us: 0,
-        messages: (0..MEMBERS).map(|_| Some(BTreeMap::new())).collect(),
-    }));
-    let of_member = |member| Box::new(Messages { stories: stories.clone(), member }) as Arrivals;
-    (0..MEMBERS as usize).map(of_member).collect()
-}
-
-/// A member's rows come from every member's trades. So all trades are drawn together, a little at a
-/// time, by whichever member first needs more. What is drawn does not depend on who that is.
-struct Stories {
-    drawn: Vec<Peekable<Arrivals>>,
-    matched: Matched,
-    rng: ChaCha8Rng,
-    told: u64,
-    /// All that end before this time have been told.
-    until_us: u64,
-    /// By member, and then by time and story. Nothing for a member that is not on this machine.
-    messages: Vec<Option<BTreeMap<(u64, u64), Message>>>,
-}
-
-impl Stories {
-    /// Returns whether any are left after these.
-    fn tell_more(&mut self) -> bool {
-        self.until_us += SLICE_US;
-        for rows in &mut self.drawn {
-            while let Some(Row { at_us, transaction }) =
-                rows.next_if(|row| row.at_us < self.until_us)
-            {
-                let story = self.matched.story(transaction, self.told, &mut self.rng);
-                self.told += 1;
-                for (message, nth) in story.ending_at(at_us).zip(2 * self.told..) {
-                    if let Some(queue) = &mut self.messages[message.member.0 as usize] {
-                        queue.insert((message.at_us, nth), message);
-                    }
-                }
-            }
-        }
-        self.drawn.iter_mut().any(|rows| rows.peek().is_some())
-    }
-
-    fn next_of(&mut self, member: usize) -> Option<Message> {
-        let most_apart_us = (self.matched.most_apart * 1e6) as u64;
-        loop {
-            let first = self.messages[member].as_ref()?.keys().next();
-            // A story that is yet to be told cannot begin before this one.
-            let is_next = first.is_some_and(|(at_us, _)| at_us + most_apart_us < self.until_us);
-            if is_next || !self.tell_more() {
-                return Some(self.messages[member].as_mut()?.pop_first()?.1);
-            }
-        }
-    }
-}
-
-struct Messages {
-    stories: Arc<Mutex<Stories>>,
-    member: usize,
-}
-
-impl Iterator for Messages {
-    type Item = Row;
-
-    fn next(&mut self) -> Option<Row> {
-        let message = self.stories.lock().next_of(self.member)?;
-        Some(Row { at_us: message.at_us, transaction: message.transaction(Timestamp(0)) })
-    }
-}
-
-impl Drop for Messages {
-    fn drop(&mut self) {
-        self.stories.lock().messages[self.member] = None;
-    }
 }
 
 fn moments(second: u64, count: u64, rng: &mut ChaCha8Rng) -> vec::IntoIter<u64> {

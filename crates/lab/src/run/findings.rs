@@ -41,6 +41,7 @@ pub(crate) struct Findings {
     pub tallies: BTreeMap<PartyId, Vec<Tally>>,
     /// Transactions by the second in which they were certified.
     pub delivered: Vec<u64>,
+    pub matched: Vec<u64>,
     pub gathering: Histogram,
     pub receipts: Histogram,
     pub envelopes: usize,
@@ -83,6 +84,7 @@ impl Findings {
     pub(crate) fn add_member(&mut self, member: PartyId, diary: Diary) {
         self.tallies.insert(member, diary.tallies);
         add_series(&mut self.delivered, &diary.delivered);
+        add_series(&mut self.matched, &diary.matched);
         self.gathering.add(&diary.gathering);
         self.receipts.add(&diary.receipts);
         self.envelopes += diary.envelopes;
@@ -165,6 +167,7 @@ impl Findings {
         self.settings.extend(machine.settings);
         self.tallies.extend(machine.tallies);
         add_series(&mut self.delivered, &machine.delivered);
+        add_series(&mut self.matched, &machine.matched);
         self.gathering.add(&machine.gathering);
         self.receipts.add(&machine.receipts);
         self.envelopes += machine.envelopes;

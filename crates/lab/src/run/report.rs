@@ -130,6 +130,8 @@ pub(crate) struct Mark {
 pub(crate) struct Timeline {
     pub offered: Vec<u64>,
     pub certified: Vec<u64>,
+    /// Among those, the trades that settled from two instructions.
+    pub matched: Vec<u64>,
     pub refused: Vec<u64>,
     pub p50_ms: Vec<Option<f64>>,
     pub p99_ms: Vec<Option<f64>>,
@@ -240,6 +242,7 @@ impl Report {
             timeline: Timeline {
                 offered: by_second.iter().map(|second| second.offered).collect(),
                 certified: findings.delivered.clone(),
+                matched: findings.matched.clone(),
                 refused: by_second.iter().map(|second| second.refused).collect(),
                 p50_ms: by_second.iter().map(|second| second.wait_ms(500)).collect(),
                 p99_ms: by_second.iter().map(|second| second.wait_ms(990)).collect(),
