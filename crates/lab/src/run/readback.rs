@@ -7,9 +7,13 @@ use std::{fs::File, mem, ops::RangeInclusive, path::Path, sync::Arc, time::Durat
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, stream};
-use tallyrun_client::{Client, Config, ReadError};
+use tallyrun_client::{Client, Config, ReadError, UnparsedBlock};
 use tallyrun_protocol::{CertifiedBlock, Height, Timestamp, ValidatorId};
-use tokio::{sync::mpsc, task::block_in_place, time::sleep};
+use tokio::{
+    sync::mpsc,
+    task::{JoinSet, block_in_place, spawn_blocking},
+    time::sleep,
+};
 
 use super::{check::Checker, context::Run, readers::Readers};
 use crate::{
@@ -21,33 +25,71 @@ const PAGE_WITHIN: Duration = Duration::from_secs(30);
 const PAUSE: Duration = Duration::from_millis(100);
 const STRETCH_BLOCKS: u64 = 64;
 const STRETCHES_AT_ONCE: usize = 4;
+/// While it follows, a stretch waits for its last block to be made.
+const FOLLOWED_STRETCH_BLOCKS: u64 = 8;
+/// The checker is serial, and slower than the validators at their peak. So many stretches, or some minutes, can
+/// wait for it in memory, where nobody prunes them.
+const WAITING_STRETCHES: usize = 256;
+const PARSED_BLOCKS: usize = 4;
 
 pub(crate) struct Readback {
     run: Arc<Run>,
     pub checker: Checker,
     csv: Option<csv::Writer<File>>,
+    /// What has been fetched, and not checked yet.
+    waiting: Option<mpsc::Receiver<CertifiedBlock>>,
+    at_hand: Option<CertifiedBlock>,
 }
 
 impl Readback {
     pub(crate) fn new(run: Arc<Run>, checker: Checker, committed: Option<&Path>) -> Result<Self> {
-        Ok(Self { run, checker, csv: committed.map(create).transpose()? })
+        let csv = committed.map(create).transpose()?;
+        Ok(Self { run, checker, csv, waiting: None, at_hand: None })
     }
 
     /// Keeps up with the chain until it is cancelled, or cannot write its file.
     pub(crate) async fn follow(&mut self, readers: &Readers) -> Result<()> {
-        let client = self.client(None)?;
-        loop {
-            let page = client.blocks(self.checker.reached() + 1, 0, PAGE_WITHIN).await;
-            // The network may be down, as the scenario wants it.
-            for block in page.unwrap_or_default() {
-                while !readers.let_checker_reach(block.height()) {
-                    sleep(PAUSE).await;
-                }
-                self.take_record();
-                self.take(&block)?;
+        let stretches = self.new_queue(WAITING_STRETCHES);
+        let _fetching = JoinSet::from_iter([keep_fetching(self.client(None)?, stretches)]);
+        while let Some(height) = self.next_at_hand().await {
+            while !readers.let_checker_reach(height) {
+                sleep(PAUSE).await;
             }
-            sleep(PAUSE).await;
+            self.take_next()?;
         }
+        Ok(())
+    }
+
+    /// The stretches that are sent into it wait as bytes, and are parsed just ahead of the checker.
+    fn new_queue(&mut self, most_stretches: usize) -> mpsc::Sender<Vec<UnparsedBlock>> {
+        let (stretches, mut unparsed) = mpsc::channel::<Vec<UnparsedBlock>>(most_stretches);
+        let (parsed, waiting) = mpsc::channel(PARSED_BLOCKS);
+        self.waiting = Some(waiting);
+        spawn_blocking(move || {
+            let mut blocks = std::iter::from_fn(|| unparsed.blocking_recv()).flatten();
+            blocks.all(|block| parsed.blocking_send(block.parse()).is_ok())
+        });
+        stretches
+    }
+
+    /// The height of the next block in the queue, until that has no sender. It can be cancelled.
+    async fn next_at_hand(&mut self) -> Option<Height> {
+        if self.at_hand.is_none() {
+            self.at_hand = self.waiting.as_mut()?.recv().await;
+        }
+        self.at_hand.as_ref().map(CertifiedBlock::height)
+    }
+
+    fn take_next(&mut self) -> Result<()> {
+        self.take_record();
+        self.at_hand.take().map_or(Ok(()), |block| self.take(&block))
+    }
+
+    async fn take_all(&mut self) -> Result<()> {
+        while self.next_at_hand().await.is_some() {
+            block_in_place(|| self.take_next())?;
+        }
+        Ok(())
     }
 
     /// Reads as far as anything in the record points, and on to a block of the time `until`. It asks
@@ -58,13 +100,12 @@ impl Readback {
         current: Option<ValidatorId>,
         until: Timestamp,
     ) -> Result<Option<String>> {
+        self.take_all().await?;
         self.take_record();
-        let (pages, mut fetched) = mpsc::channel(1);
         let heights = (self.checker.reached(), self.checker.highest());
-        let fetching = tokio::spawn(fetch(self.client(current)?, heights, until, pages));
-        while let Some(page) = fetched.recv().await {
-            block_in_place(|| page.iter().try_for_each(|block| self.take(block)))?;
-        }
+        let fetching =
+            tokio::spawn(fetch(self.client(current)?, heights, until, self.new_queue(1)));
+        self.take_all().await?;
         self.csv.as_mut().map(csv::Writer::flush).transpose()?;
         Ok(fetching.await?.err().map(|error| format!("{error:#}")))
     }
@@ -89,12 +130,34 @@ impl Readback {
     }
 }
 
+/// Fetches all blocks in order, as they are made.
+async fn keep_fetching(client: Client, to: mpsc::Sender<Vec<UnparsedBlock>>) {
+    let starts = (1..).step_by(FOLLOWED_STRETCH_BLOCKS as usize);
+    let fetches = stream::iter(starts).map(|start| {
+        let client = client.clone();
+        let insist = async move {
+            loop {
+                match stretch(client.clone(), start..=start + FOLLOWED_STRETCH_BLOCKS - 1).await {
+                    Ok(blocks) => return blocks,
+                    // The network may be down, as the scenario wants it.
+                    Err(_) => sleep(PAUSE).await,
+                }
+            }
+        };
+        JoinSet::from_iter([insist]).join_all()
+    });
+    let mut stretches = fetches.buffered(STRETCHES_AT_ONCE).flat_map(stream::iter);
+    while let Some(blocks) = stretches.next().await
+        && to.send(blocks).await.is_ok()
+    {}
+}
+
 /// Fetches several stretches at once, as the source may be far away, and hands them on in order.
 async fn fetch(
     client: Client,
     (mut reached, head): (Height, Height),
     until: Timestamp,
-    to: mpsc::Sender<Vec<CertifiedBlock>>,
+    to: mpsc::Sender<Vec<UnparsedBlock>>,
 ) -> Result<()> {
     let starts = (reached.0 + 1..=head.0).step_by(STRETCH_BLOCKS as usize);
     let stretches = starts.map(|start| start..=head.0.min(start + STRETCH_BLOCKS - 1));
@@ -105,11 +168,11 @@ async fn fetch(
     while reached < head || time < until {
         let blocks = match fetches.next().await {
             Some(stretch) => stretch?,
-            None => client.blocks(reached + 1, 0, PAGE_WITHIN).await,
+            None => page(&client, reached + 1).await,
         };
         let blocks =
             blocks.with_context(|| format!("cannot read the chain past height {reached}"))?;
-        let last = blocks.last().expect("a page is not empty").proof.checkpoint();
+        let last = blocks.last().expect("a page is not empty").checkpoint();
         (reached, time) = (last.height, last.time);
         to.send(blocks).await?;
     }
@@ -119,13 +182,19 @@ async fn fetch(
 async fn stretch(
     client: Client,
     heights: RangeInclusive<u64>,
-) -> Result<Vec<CertifiedBlock>, ReadError> {
+) -> Result<Vec<UnparsedBlock>, ReadError> {
     let mut blocks = Vec::new();
     while let Some(next) = heights.clone().nth(blocks.len()) {
-        blocks.extend(client.blocks(Height(next), 0, PAGE_WITHIN).await?);
+        blocks.extend(page(&client, Height(next)).await?);
     }
     blocks.truncate(heights.count());
     Ok(blocks)
+}
+
+async fn page(client: &Client, first: Height) -> Result<Vec<UnparsedBlock>, ReadError> {
+    let mut follower = client.follow(first, 0);
+    let first = follower.next_unparsed(PAGE_WITHIN).await?;
+    Ok(std::iter::successors(Some(first), |_| follower.next_at_hand()).collect())
 }
 
 fn create(path: &Path) -> Result<csv::Writer<File>> {
