@@ -15,8 +15,8 @@ use hashbrown::{HashTable, hash_table::Entry};
 use tallyrun_executor::{Team, View};
 use tallyrun_protocol::api::PendingSide;
 use tallyrun_protocol::{
-    Cancellation, Dated, DatedInstruction, Height, Instruction, Outcome, Reference, Timestamp,
-    Transaction,
+    Cancellation, Dated, DatedInstruction, Digest, Height, Instruction, Outcome, Reference,
+    Timestamp, Transaction,
 };
 
 use crate::movement::{Failure, require};
@@ -24,6 +24,8 @@ use crate::{Balance, Books, TradeKey};
 
 /// The fewest steps that are worth handing to a thread.
 pub(crate) const LEAST_PIECE: usize = 256;
+/// So many threads can look for the trades that are named more than once.
+const PARTS: usize = 16;
 
 #[derive(Clone, Copy)]
 pub(crate) enum Request<'a> {
@@ -97,10 +99,35 @@ impl<'a> Step<'a> {
             Request::Cancel(_) => unreachable!("a cancellation is never kept"),
         }
     }
+}
 
+/// A [`PendingSide`] whose parts stay where they are.
+#[derive(Clone, Copy)]
+pub(crate) struct Given<'a> {
+    pub height: Height,
+    pub index: u32,
+    pub instruction: &'a Instruction,
+    pub reference: &'a Reference,
+    pub dated: Option<&'a Dated>,
+}
+
+impl<'a> From<&'a PendingSide> for Given<'a> {
     #[inline]
-    pub(crate) fn is_dated(&self) -> bool {
-        matches!(self.request, Request::InstructDated(_))
+    fn from(PendingSide { height, index, instruction, reference, dated }: &'a PendingSide) -> Self {
+        Self { height: *height, index: *index, instruction, reference, dated: dated.as_ref() }
+    }
+}
+
+impl From<Given<'_>> for PendingSide {
+    #[inline]
+    fn from(Given { height, index, instruction, reference, dated }: Given<'_>) -> Self {
+        Self {
+            height,
+            index,
+            instruction: *instruction,
+            reference: *reference,
+            dated: dated.copied(),
+        }
     }
 }
 
@@ -114,7 +141,7 @@ pub(crate) enum Stage {
 /// Where a pending instruction is to be found.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Source {
-    /// It was kept before the block, for the trade at this position.
+    /// It was kept before the block, and found for the step at this position.
     Kept(u32),
     /// It is the transaction with this index in the current block.
     Block(u32),
@@ -158,15 +185,20 @@ impl Move<'_> {
     }
 }
 
-/// A trade that the block names.
+/// A step's trade.
+#[derive(Clone)]
 pub(crate) struct Trade {
     pub key: TradeKey,
-    pub before_block: Stage,
+    before_block: Stage,
     /// Its place in [`Matching::found`], if that stage is the pending one.
     pending: (u32, u32),
     /// Only if it is named more than once.
     counter: Option<Balance>,
 }
+
+/// For each step, the stage in which an earlier one has left its trade. Nothing if it is the first to name that.
+#[derive(Default)]
+pub(crate) struct Stages(Vec<Option<Stage>>);
 
 #[derive(Default)]
 pub(crate) struct Matching<'a> {
@@ -174,14 +206,20 @@ pub(crate) struct Matching<'a> {
     pub now: Timestamp,
     /// In the block's order.
     pub steps: Vec<Step<'a>>,
+    /// One for each step.
     pub trades: Vec<Trade>,
     /// The pending instructions that each thread found.
     found: Vec<Vec<PendingSide>>,
-    /// For each step, the position of its trade and the stage in which it will probably find it.
-    forecasts: Vec<(u32, Stage)>,
+    /// The positions of two steps in a row that name one trade. A trade's pairs are in order.
+    repeats: Vec<[usize; 2]>,
+    /// What each step will probably find.
+    forecasts: Stages,
     /// The position of each step, by its index in the block.
     positions: Vec<u32>,
 }
+
+/// Steps by their position and their trade's hash, in parts that share no trade.
+type Parts = [Vec<(u32, u64)>; PARTS];
 
 impl<'a> Matching<'a> {
     pub(crate) fn new(
@@ -190,90 +228,104 @@ impl<'a> Matching<'a> {
         (height, now): (Height, Timestamp),
         team: Team<'_>,
     ) -> Self {
-        let mut positions = vec![0; steps.last().map_or(0, |last| last.index as usize + 1)];
-        (0..).zip(&steps).for_each(|(position, step)| positions[step.index as usize] = position);
-        // Secret, because members choose their trade ids. It affects speed alone.
-        let hasher = foldhash::fast::RandomState::default();
-        let pieces = team.split(steps.len(), LEAST_PIECE).into_iter().zip(0..);
-        let pieces = team.map(pieces, |(range, piece)| {
-            let keys = Vec::from_iter(steps[range].iter().map(|step| step.request.trade()));
-            let mut named = Vec::with_capacity(keys.len());
-            let mut found = Vec::with_capacity(keys.len() * 2 / 3);
-            for (&key, kept) in keys.iter().zip(books.find_kept(&keys)) {
-                let place = (piece, found.len() as u32);
-                named.push((key, hasher.hash_one(key), kept.as_ref().map(Option::is_some), place));
-                found.extend(kept.flatten());
-            }
-            (named, found)
-        });
-        let (named, found): (Vec<_>, _) = pieces.into_iter().unzip();
-
-        let mut matching = Self { height, now, steps, positions, found, ..Self::default() };
-        matching.trades.reserve(matching.steps.len());
-        matching.forecasts.reserve(matching.steps.len());
-        // The position of the latest step of each trade. It is only ever searched, so its order
-        // cannot matter.
-        let mut latest = HashTable::<u32>::with_capacity(matching.steps.len());
-        for (position, (key, hash, is_pending, place)) in (0..).zip(named.into_iter().flatten()) {
-            let key_of = |&step: &u32| {
-                let (trade, _) = matching.forecasts[step as usize];
-                matching.trades[trade as usize].key
-            };
-            let rehash = |step: &u32| hasher.hash_one(key_of(step));
-            let forecast = match latest.entry(hash, |step| key_of(step) == key, rehash) {
-                Entry::Vacant(entry) => {
-                    entry.insert(position);
-                    matching.add_trade(key, is_pending, place)
-                }
-                Entry::Occupied(entry) => {
-                    let earlier = std::mem::replace(entry.into_mut(), position) as usize;
-                    let (at, stage) = matching.forecasts[earlier];
-                    let trade = &mut matching.trades[at as usize];
-                    let before_block = trade.before_block.to_counter();
-                    trade.counter.get_or_insert_with(|| books.scratch(before_block));
-                    let earlier = &matching.steps[earlier];
-                    (
-                        at,
-                        matching
-                            .decide(stage, earlier)
-                            .map_or(stage, |next| next.leads_to(earlier)),
-                    )
-                }
-            };
-            matching.forecasts.push(forecast);
+        let mut matching = Self { height, now, steps, ..Self::default() };
+        let Some(last) = matching.steps.last() else { return matching };
+        matching.positions = vec![0; last.index as usize + 1];
+        for (position, step) in (0..).zip(&matching.steps) {
+            matching.positions[step.index as usize] = position;
         }
+        let pieces = matching.look_up(books, team);
+        matching.repeats = team.map(0..PARTS, |part| matching.repeats_in(&pieces, part)).concat();
+        for &[earlier, later] in &matching.repeats {
+            let Trade { counter, before_block, .. } = &mut matching.trades[earlier];
+            let counter = *counter.get_or_insert_with(|| books.scratch(before_block.to_counter()));
+            matching.trades[later].counter = Some(counter);
+        }
+        matching.forecasts = matching.follow(|_| true);
         matching
     }
 
-    /// Returns the trade's position and its stage. `is_pending` is absent if its id is unused.
-    fn add_trade(
-        &mut self,
-        key: TradeKey,
-        is_pending: Option<bool>,
-        pending: (u32, u32),
-    ) -> (u32, Stage) {
-        let at = self.trades.len() as u32;
-        let before_block = match is_pending {
-            None => Stage::Unused,
-            Some(true) => Stage::Pending(Source::Kept(at)),
-            Some(false) => Stage::Used,
-        };
-        self.trades.push(Trade { key, before_block, pending, counter: None });
-        (at, before_block)
+    /// Finds each step's trade among the kept instructions. Returns all steps, in consecutive pieces.
+    fn look_up(&mut self, books: &impl Books, team: Team<'_>) -> Vec<Parts> {
+        let key = TradeKey(Digest::ZERO);
+        let unused = Trade { key, before_block: Stage::Unused, pending: (0, 0), counter: None };
+        self.trades = vec![unused; self.steps.len()];
+        // Secret, because members choose their trade ids. It affects speed alone.
+        let hasher = foldhash::fast::RandomState::default();
+        let mut rest = &mut self.trades[..];
+        let pieces = team
+            .split(self.steps.len(), LEAST_PIECE)
+            .into_iter()
+            .map(|range| (rest.split_off_mut(..range.len()).expect("the pieces add up"), range));
+        let pieces = team.map(pieces.zip(0..), |((trades, range), piece)| {
+            let steps = &self.steps[range.clone()];
+            let keys = Vec::from_iter(steps.iter().map(|step| step.request.trade()));
+            let mut parts: Parts =
+                std::array::from_fn(|_| Vec::with_capacity(2 * keys.len() / PARTS));
+            let mut found = Vec::with_capacity(keys.len() * 2 / 3);
+            let mut nth = 0;
+            books.find_kept(&keys).for_each(|kept| {
+                let (key, position) = (keys[nth], (range.start + nth) as u32);
+                let pending = (piece, found.len() as u32);
+                let before_block = match kept {
+                    None => Stage::Unused,
+                    Some(None) => Stage::Used,
+                    Some(Some(side)) => {
+                        found.push(side);
+                        Stage::Pending(Source::Kept(position))
+                    }
+                };
+                trades[nth] = Trade { key, before_block, pending, counter: None };
+                parts[usize::from(key.0.0[0]) % PARTS].push((position, hasher.hash_one(key)));
+                nth += 1;
+            });
+            (parts, found)
+        });
+        let parts;
+        (parts, self.found) = pieces.into_iter().unzip();
+        parts
+    }
+
+    fn repeats_in(&self, pieces: &[Parts], part: usize) -> Vec<[usize; 2]> {
+        let key_at = |position: u32| self.trades[position as usize].key;
+        // The latest step of each trade. It is only ever searched, so its order cannot matter.
+        let count = pieces.iter().map(|parts| parts[part].len()).sum();
+        let mut latest = HashTable::<(u32, u64)>::with_capacity(count);
+        let mut repeats = Vec::new();
+        for &(position, hash) in pieces.iter().flat_map(|parts| &parts[part]) {
+            let is_alike =
+                |&(other, its_hash): &_| its_hash == hash && key_at(other) == key_at(position);
+            match latest.entry(hash, is_alike, |&(_, hash)| hash) {
+                Entry::Vacant(entry) => _ = entry.insert((position, hash)),
+                Entry::Occupied(entry) => {
+                    let (earlier, _) = std::mem::replace(entry.into_mut(), (position, hash));
+                    repeats.push([earlier as usize, position as usize]);
+                }
+            }
+        }
+        repeats
+    }
+
+    /// Takes each trade through its steps, of which those fail whose group has not `succeeded`.
+    pub(crate) fn follow(&self, succeeded: impl Fn(usize) -> bool) -> Stages {
+        let mut stages = Stages(vec![None; self.steps.len()]);
+        for &[earlier, later] in &self.repeats {
+            let (step, stage) = (&self.steps[earlier], self.stage_at(earlier, &stages));
+            let next = self.decide(stage, step).ok().filter(|_| succeeded(step.group));
+            stages.0[later] = Some(next.map_or(stage, |next| next.leads_to(step)));
+        }
+        stages
+    }
+
+    /// The one in which the step at this position finds its trade.
+    #[inline]
+    pub(crate) fn stage_at(&self, position: usize, stages: &Stages) -> Stage {
+        stages.0[position].unwrap_or(self.trades[position].before_block)
     }
 
     #[inline]
     pub(crate) fn step(&self, index: u32) -> &Step<'a> {
         &self.steps[self.positions[index as usize] as usize]
-    }
-
-    fn forecast(&self, step: &Step<'_>) -> (u32, Stage) {
-        self.forecasts[self.positions[step.index as usize] as usize]
-    }
-
-    /// The position of the step's trade among [`Matching::trades`].
-    pub(crate) fn trade_of(&self, step: &Step<'_>) -> usize {
-        self.forecast(step).0 as usize
     }
 
     pub(crate) fn instruction(&self, source: Source) -> &Instruction {
@@ -288,33 +340,28 @@ impl<'a> Matching<'a> {
         }
     }
 
-    /// For a step that found its trade in this stage, and did not fail.
-    #[inline]
-    pub(crate) fn is_amendment(&self, stage: Stage, step: &Step<'_>) -> bool {
-        let is_own = |source| self.instruction(source).member == step.terms().0.member;
-        step.is_dated() && matches!(stage, Stage::Pending(source) if is_own(source))
-    }
-
     /// The same with its arrival and its reference.
-    pub(crate) fn given(&self, source: Source) -> PendingSide {
+    #[inline]
+    pub(crate) fn given(&self, source: Source) -> Given<'_> {
         match source {
-            Source::Kept(trade) => *self.kept(trade),
+            Source::Kept(trade) => self.kept(trade).into(),
             Source::Block(index) => self.given_by(self.step(index)),
         }
     }
 
-    pub(crate) fn given_by(&self, step: &Step<'_>) -> PendingSide {
-        let (&instruction, dated) = step.terms();
-        let (height, index) = (self.height, step.index);
-        PendingSide {
-            height,
-            index,
+    #[inline]
+    pub(crate) fn given_by<'s>(&self, step: &Step<'s>) -> Given<'s> {
+        let (instruction, dated) = step.terms();
+        Given {
+            height: self.height,
+            index: step.index,
             instruction,
-            reference: *step.reference,
-            dated: dated.copied(),
+            reference: step.reference,
+            dated,
         }
     }
 
+    #[inline]
     fn kept(&self, trade: u32) -> &PendingSide {
         let (piece, nth) = self.trades[trade as usize].pending;
         &self.found[piece as usize][nth as usize]
@@ -357,8 +404,9 @@ impl<'a> Matching<'a> {
         view: &mut impl View<B, Failure>,
         step: &Step<'s>,
     ) -> Result<Move<'s>, Outcome> {
-        let (trade, expected) = self.forecast(step);
-        let Some(counter) = self.trades[trade as usize].counter else {
+        let position = self.positions[step.index as usize] as usize;
+        let expected = self.stage_at(position, &self.forecasts);
+        let Some(counter) = self.trades[position].counter else {
             return self.decide(expected, step);
         };
         let value = view.read_expecting(counter, expected.to_counter());

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use tallyrun_protocol::api::PendingSide;
 use tallyrun_protocol::{DatedEnd, DatedInstruction, End, Ending, Event, Notice, PartyId, What};
 
 use crate::Registry;
+use crate::matching::Given;
 
 #[derive(Default)]
 pub(crate) struct Notices(BTreeMap<PartyId, Lists>);
@@ -52,8 +52,9 @@ impl Notices {
 
 impl Lists {
     /// `coming` says how many are about to be added, with this one.
-    pub(crate) fn end(&mut self, side: &PendingSide, end: AnyEnd, coming: usize) {
-        let &PendingSide { instruction, reference, dated, .. } = side;
+    #[inline]
+    pub(crate) fn end(&mut self, side: Given<'_>, end: AnyEnd, coming: usize) {
+        let Given { instruction: &instruction, reference: &reference, dated, .. } = side;
         let (end, index) = match end {
             AnyEnd::Plain(end) if dated.is_none() => {
                 return push(&mut self.endings, Ending { instruction, reference, end }, coming);
@@ -63,7 +64,7 @@ impl Lists {
             AnyEnd::Plain(End::Settled { .. }) => unreachable!("a dated instruction only matches"),
             AnyEnd::Dated(end, index) => (end, Some(index)),
         };
-        let dated = dated.expect("only a dated instruction ends in this way");
+        let dated = *dated.expect("only a dated instruction ends in this way");
         let what = What::Instruction { end, instruction: DatedInstruction { instruction, dated } };
         push(&mut self.events, Event { index, postings: Vec::new(), reference, what }, coming);
     }

@@ -45,10 +45,10 @@ impl Digest {
     /// The same over a value's canonical bytes.
     pub fn of<T: Serialize + ?Sized>(purpose: &str, value: &T) -> Self {
         let mut buffer = [0; 256];
-        match postcard::to_slice(value, &mut buffer) {
-            Ok(short) => Self::of_bytes(purpose, short),
+        match codec::encode_in(&mut buffer, value) {
+            Some(short) => Self::of_bytes(purpose, short),
             // A buffer that grew with a long one would allocate up to four times its length.
-            Err(_) => Self::of_bytes(purpose, &codec::encode(value)),
+            None => Self::of_bytes(purpose, &codec::encode(value)),
         }
     }
 }

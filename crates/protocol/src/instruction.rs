@@ -76,7 +76,7 @@ impl TradeId {
     ///
     /// The date is part of the id so that nobody can change it and still name the same trade.
     pub fn date(&self) -> Option<Timestamp> {
-        let [b'@', digits @ ..] = self.as_str().as_bytes().last_chunk::<14>()? else { return None };
+        let [b'@', digits @ ..] = self.as_bytes().last_chunk::<14>()? else { return None };
         let append = |ms: u64, &digit| Some(10 * ms + u64::from(char::from(digit).to_digit(10)?));
         digits.iter().try_fold(0, append).map(Timestamp)
     }

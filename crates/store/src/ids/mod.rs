@@ -23,7 +23,7 @@ use hashbrown::HashTable;
 use itertools::Itertools;
 use parking_lot::{Mutex, RwLock};
 use tallyrun_executor::{Engine, Executor, Team};
-use tallyrun_protocol::{BlockResults, Digest, Height, Timestamp};
+use tallyrun_protocol::{BlockResults, Digest, Height, Notice, Timestamp};
 
 use self::run::{Draft, Entry, Run, Span};
 use crate::{
@@ -33,6 +33,7 @@ use crate::{
 };
 
 const FAN_IN: usize = 4;
+const SHARDS: usize = 16;
 /// A height counts as this many ids, so that even an idle chain has few to re-read at a start.
 const HEIGHT_WEIGHT: u64 = 16;
 /// How many ids are sorted in memory at a time, when a run is rebuilt.
@@ -67,19 +68,38 @@ struct Parts {
 /// Entries in memory. The execution thread adds them, so they are sorted only when they go to the disk.
 #[derive(Debug, Default)]
 struct Table {
-    entries: HashTable<Entry>,
+    /// By the first bits of their prefixes, so that several threads can add them.
+    shards: [HashTable<Entry>; SHARDS],
     /// Secret, because senders choose their ids.
     hasher: RandomState,
 }
 
+/// Prefixes, by their shard in a [`Table`].
+type Sharded = [Vec<u64>; SHARDS];
+
+fn shard_of(prefix: u64) -> usize {
+    (prefix >> (64 - SHARDS.ilog2())) as usize
+}
+
+fn sharded(prefixes: impl IntoIterator<Item = u64>) -> Sharded {
+    let mut shards = Sharded::default();
+    prefixes.into_iter().for_each(|prefix| shards[shard_of(prefix)].push(prefix));
+    shards
+}
+
 impl Table {
-    fn insert(&mut self, entry: Entry) {
+    fn insert(&mut self, team: Team<'_>, height: Height, pieces: &[Sharded]) {
         let hash = |entry: &Entry| self.hasher.hash_one(entry.0);
-        self.entries.entry(hash(&entry), |other| *other == entry, hash).or_insert(entry);
+        team.map(self.shards.iter_mut().enumerate(), |(number, shard)| {
+            for &prefix in pieces.iter().flat_map(|piece| &piece[number]) {
+                let entry = (prefix, height);
+                shard.entry(hash(&entry), |other| *other == entry, hash).or_insert(entry);
+            }
+        });
     }
 
     fn heights(&self, prefix: u64) -> impl Iterator<Item = Height> {
-        let alike = self.entries.iter_hash(self.hasher.hash_one(prefix));
+        let alike = self.shards[shard_of(prefix)].iter_hash(self.hasher.hash_one(prefix));
         alike.filter(move |entry| entry.0 == prefix).map(|entry| entry.1)
     }
 }
@@ -157,24 +177,25 @@ impl Ids {
         time: Timestamp,
         results: &BlockResults,
     ) {
-        let entry = |id: Digest| (prefix(&id), height);
-        let mut entries =
-            team.map(&results.notices, |notice| Vec::from_iter(notice.ids().map(entry)));
-        entries.push(results.envelopes.iter().map(|result| entry(result.envelope)).collect());
-        self.insert(height, time, &entries.concat());
+        let mut pieces = team.map(team.split(results.notices.len(), 1), |range| {
+            sharded(results.notices[range].iter().flat_map(Notice::ids).map(|id| prefix(&id)))
+        });
+        pieces.push(sharded(results.envelopes.iter().map(|result| prefix(&result.envelope))));
+        self.insert(team, height, time, &pieces);
     }
 
     /// A run vouches for its whole span, so it must remember a height whose ids it lacks.
     pub(crate) fn add_unread(&self, height: Height) {
-        self.insert(height, Timestamp(0), &[(UNREAD, height)]);
+        self.insert(Executor::serial().team(0), height, Timestamp(0), &[sharded([UNREAD])]);
     }
 
-    fn insert(&self, height: Height, time: Timestamp, entries: &[Entry]) {
+    fn insert(&self, team: Team<'_>, height: Height, time: Timestamp, pieces: &[Sharded]) {
+        let count: usize = pieces.as_flattened().iter().map(Vec::len).sum();
         let mut parts = self.parts.write();
-        entries.iter().for_each(|&entry| parts.recent.insert(entry));
+        parts.recent.insert(team, height, pieces);
         parts.recent_span.last = height;
         parts.recent_span.last_time = parts.recent_span.last_time.max(time);
-        parts.recent_weight += HEIGHT_WEIGHT + entries.len() as u64;
+        parts.recent_weight += HEIGHT_WEIGHT + count as u64;
     }
 
     /// Every height with a time at or after `since` that holds `id`, and perhaps others.
@@ -209,10 +230,8 @@ impl Ids {
         let Some(frozen) = self.freeze(weight) else { return Ok(()) };
         sync_results()?;
         let (span, table) = &*frozen;
-        let mut entries = Vec::from_iter(table.entries.iter().copied());
-        entries.sort_unstable();
         let mut draft = Draft::new(&self.dir, *span, self.may_pack.load(SeqCst))?;
-        for entry in entries {
+        for entry in table.shards.iter().flat_map(|shard| shard.iter().copied().sorted_unstable()) {
             draft.push(entry)?;
         }
         let run = Arc::new(draft.finish()?);
@@ -240,8 +259,12 @@ impl Ids {
         let parts = &mut *self.parts.write();
         if parts.frozen.is_none() && parts.recent_weight >= weight {
             // The next will be about as large, and growing it would be the execution thread's work.
-            let entries = HashTable::with_capacity(parts.recent.entries.len());
-            let full = mem::replace(&mut parts.recent, Table { entries, ..Table::default() });
+            let shards = parts
+                .recent
+                .shards
+                .each_ref()
+                .map(|shard| HashTable::with_capacity(shard.len() * 5 / 4));
+            let full = mem::replace(&mut parts.recent, Table { shards, ..Table::default() });
             parts.frozen = Some(Arc::new((parts.recent_span, full)));
             parts.recent_span.first = parts.recent_span.last + 1;
             parts.recent_span.last_time = Timestamp(0);
@@ -424,8 +447,8 @@ mod tests {
         let id = |height: u64, nth: u64| Digest::of("id", &(height, nth));
         let mut add_run = |count: u64| {
             height += 1;
-            let entries = (0..count).map(|nth| (prefix(&id(height, nth)), Height(height)));
-            ids.insert(Height(height), Timestamp(0), &Vec::from_iter(entries));
+            let prefixes = sharded((0..count).map(|nth| prefix(&id(height, nth))));
+            ids.insert(Executor::serial().team(0), Height(height), Timestamp(0), &[prefixes]);
             ids.flush(|| Ok(())).unwrap();
         };
         (0..FAN_IN).for_each(|_| add_run(200_000));

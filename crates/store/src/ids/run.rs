@@ -60,12 +60,6 @@ impl Packing {
     fn page_entries(self) -> u64 {
         (BODY_BYTES / self.entry_bytes()) as u64
     }
-
-    fn unpack(self, entry: &[u8]) -> Entry {
-        let (prefix, height) = entry.split_first_chunk().expect("an entry begins with its prefix");
-        let above = height.iter().fold(0, |above, &byte| above << 8 | u64::from(byte));
-        (u64::from_be_bytes(*prefix), self.base + above)
-    }
 }
 
 /// Page 0 holds the span, the number of entries and their packing.
@@ -102,43 +96,43 @@ impl Run {
         // The first entry at or above the prefix is in a page from `low` to `high`, if anywhere.
         let (mut low, mut high) = (0, self.pages());
         let (mut low_prefix, mut high_prefix) = (0, u64::MAX);
-        let (mut probes, mut page_at_high) = (0, Vec::new());
+        let (mut probes, mut page_at_high) = (0, None);
         while low < high {
             let share = u128::from(prefix - low_prefix) * u128::from(high - low)
                 / (u128::from(high_prefix - low_prefix) + 1);
             let probe = if probes < GUESSES { low + share as u64 } else { low.midpoint(high) };
             probes += 1;
             let page = self.page(probe)?;
-            let (first, last) = (page[0].0, page[page.len() - 1].0);
+            let (first, last) = (page.prefix(0), page.prefix(page.len - 1));
             if last < prefix {
                 (low, low_prefix) = (probe + 1, last);
             } else if first >= prefix {
-                (high, high_prefix, page_at_high) = (probe, first, page);
+                (high, high_prefix, page_at_high) = (probe, first, Some(page));
             } else {
-                (low, high, page_at_high) = (probe, probe, page);
+                (low, high, page_at_high) = (probe, probe, Some(page));
             }
         }
-        let mut page = page_at_high;
-        loop {
-            heights.extend(page.iter().filter(|entry| entry.0 == prefix).map(|entry| entry.1));
+        while let Some(page) = page_at_high {
+            let alike = (0..page.len).filter(|&nth| page.prefix(nth) == prefix);
+            heights.extend(alike.map(|nth| page.entry(nth).1));
             high += 1;
-            if high >= self.pages() || page.last().is_some_and(|entry| entry.0 > prefix) {
-                return Ok(());
-            }
-            page = self.page(high)?;
+            let may_go_on = high < self.pages() && page.prefix(page.len - 1) <= prefix;
+            page_at_high = may_go_on.then(|| self.page(high)).transpose()?;
         }
+        Ok(())
     }
 
     /// All entries, in order.
     pub(crate) fn entries(&self) -> impl Iterator<Item = Result<Entry>> {
-        (0..self.pages()).map(|number| self.page(number)).flatten_ok()
+        let entries_of = |page: Page| (0..page.len).map(move |nth| page.entry(nth));
+        (0..self.pages()).map(move |number| self.page(number).map(entries_of)).flatten_ok()
     }
 
     fn pages(&self) -> u64 {
         self.entries.div_ceil(self.packing.page_entries())
     }
 
-    fn page(&self, number: u64) -> Result<Vec<Entry>> {
+    fn page(&self, number: u64) -> Result<Page> {
         let body = read_page(&self.file, &self.path, salt(self.span), 1 + number).inspect_err(
             |error| {
                 if matches!(error, Error::Damaged { .. }) && !self.is_damaged.swap(true, Relaxed) {
@@ -147,8 +141,34 @@ impl Run {
             },
         )?;
         let left = self.entries - number * self.packing.page_entries();
-        let entries = body.chunks_exact(self.packing.entry_bytes()).take(left as usize);
-        Ok(entries.map(|entry| self.packing.unpack(entry)).collect())
+        Ok(Page {
+            body,
+            len: left.min(self.packing.page_entries()) as usize,
+            packing: self.packing,
+        })
+    }
+}
+
+/// A search reads several for each entry that it finds, so it unpacks only what it needs.
+struct Page {
+    body: Vec<u8>,
+    len: usize,
+    packing: Packing,
+}
+
+impl Page {
+    #[inline]
+    fn prefix(&self, nth: usize) -> u64 {
+        let entry = &self.body[nth * self.packing.entry_bytes()..];
+        u64::from_be_bytes(*entry.first_chunk().expect("an entry begins with its prefix"))
+    }
+
+    #[inline]
+    fn entry(&self, nth: usize) -> Entry {
+        let len = self.packing.entry_bytes();
+        let height = &self.body[nth * len..][PREFIX_BYTES..len];
+        let above = height.iter().fold(0, |above, &byte| above << 8 | u64::from(byte));
+        (self.prefix(nth), self.packing.base + above)
     }
 }
 
