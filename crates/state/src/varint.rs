@@ -9,6 +9,23 @@ pub(crate) fn put(out: &mut Vec<u8>, mut number: u64) {
     out.push(number as u8);
 }
 
+/// Writes at `at` and moves that on. There must be room for ten bytes, of which it may spoil the rest.
+#[inline(always)]
+pub(crate) fn put_at(out: &mut [u8], at: &mut usize, mut number: u64) {
+    while number >> 28 != 0 {
+        out[*at] = number as u8 | 0x80;
+        *at += 1;
+        number >>= 7;
+    }
+    // As in `take`, the last four bytes go at once.
+    let number = number as u32;
+    let word = (0..4).fold(0, |word, nth| word | (number << nth) & (0x7f << (8 * nth)));
+    let before_last = (word | 1).ilog2() / 8;
+    let word = word | 0x0080_8080 >> (24 - 8 * before_last);
+    out[*at..*at + 4].copy_from_slice(&word.to_le_bytes());
+    *at += before_last as usize + 1;
+}
+
 /// Nothing if it is cut short, padded or too large.
 #[inline(always)]
 pub(crate) fn take(bytes: &mut &[u8]) -> Option<u64> {
@@ -53,6 +70,9 @@ mod tests {
             let mut bytes = Vec::new();
             put(&mut bytes, number);
             assert_eq!(bytes, codec::encode(&number));
+            let (mut room, mut end) = ([0xff; 11], 1);
+            put_at(&mut room, &mut end, number);
+            assert_eq!(room[1..end], bytes);
             for last in 0..=u8::MAX {
                 *bytes.last_mut().unwrap() = last;
                 assert_eq!(take(&mut &bytes[..]), codec::decode(&bytes).ok());

@@ -6,7 +6,7 @@ use std::{
 };
 
 use tallyrun_executor::Team;
-use tallyrun_protocol::{Checkpoint, Height, ValidatorId};
+use tallyrun_protocol::{Checkpoint, ValidatorId};
 use tallyrun_state::{Delta, State};
 
 use super::{Job, SnapshotStore, delta_writer, job::Wanted, schedule::Schedule, writer};
@@ -40,7 +40,7 @@ impl Saver {
         state: &mut State,
     ) -> Self {
         let start = state.checkpoint();
-        if start.height > Height(0) {
+        if store.has_base() {
             state.log_changes_above(start.height);
         }
         let base = store.newest_below(start.height + 1).map_or(start, |base| base.checkpoint());

@@ -32,8 +32,8 @@ pub(crate) struct Schedule {
     taken_at: Instant,
     /// The period in which that was.
     taken_in: u64,
-    /// Deltas need a snapshot to follow. So if there is none yet, one is due at the first delta's time at
-    /// which `done` would be this much.
+    /// Retention needs a snapshot, and so do the deltas after a small genesis. So if there is none yet, one is
+    /// due at the first delta's time at which `done` would be this much.
     first_at: Option<u64>,
     delta_period_ms: u64,
     /// The period for deltas that the last committed block is in.

@@ -2,6 +2,8 @@
 //!
 //! Each is written as a draft, and gets its name only once it holds its seal. A snapshot with such a name
 //! is thus complete in itself, and depends on nothing in the chain. Nothing depends on a delta.
+//!
+//! Until there is a snapshot, deltas can follow a copy of the genesis, which has a snapshot's format and no seal.
 
 use std::{
     fs::{self, DirEntry, File},
@@ -25,6 +27,7 @@ const DELTA_EXTENSION: &str = "delta";
 const DELTAS: &str = "deltas";
 /// Each piece of a longer chunk could cost the whole chunk's patching, so then the snapshot is served alone.
 const MAX_PATCHED_CHUNK_BYTES: u64 = 4 << 20;
+const GENESIS: &str = "genesis";
 const OWN_DRAFT: &str = "own-draft";
 const FETCHED_DRAFT: &str = "fetched-draft";
 
@@ -46,6 +49,7 @@ pub(crate) enum Origin {
 struct Files {
     /// Oldest first.
     kept: Vec<Arc<SnapshotFile>>,
+    genesis: Option<Arc<SnapshotFile>>,
     /// Oldest first. Some may follow a snapshot that is still being written, or none.
     deltas: Vec<Arc<DeltaFile>>,
     loans: Loans,
@@ -68,6 +72,13 @@ impl SnapshotStore {
                 None => damaged.push(path),
             }
         }
+        if let Some(path) = paths.iter().find(|path| path.ends_with(GENESIS)) {
+            match unless_damaged(SnapshotFile::open(path))?.filter(|file| height(file) == Height(0))
+            {
+                Some(file) => files.genesis = Some(file.into()),
+                None => damaged.push(path),
+            }
+        }
         for path in paths.iter().filter(|path| has_extension(path, DELTA_EXTENSION)) {
             match DeltaFile::open(path).inspect_err(|error| tracing::warn!("{error}")) {
                 Ok(file) if file.seal().is_some() => files.deltas.push(file.into()),
@@ -87,8 +98,9 @@ impl SnapshotStore {
         Ok(())
     }
 
-    /// The latest state that sound files lead to. Moves aside those that it finds damaged.
-    pub(crate) fn load(&self, genesis: &Genesis) -> Result<Option<(State, Seal)>> {
+    /// The latest state that sound files lead to, with its seal unless it is the genesis. Moves aside the files
+    /// that it finds damaged.
+    pub(crate) fn load(&self, genesis: &Genesis) -> Result<Option<(State, Option<Seal>)>> {
         let _alone = self.changing.lock();
         while let Some(mut stack) = self.newest_stack() {
             let mut loaded = stack.load(genesis);
@@ -109,10 +121,13 @@ impl SnapshotStore {
                 }
             }
             if let Some(state) = unless_damaged(loaded)? {
-                return Ok(stack.seal().map(|seal| (state, seal.clone())));
+                return Ok(Some((state, stack.seal().cloned())));
             }
             tallyrun_store::set_aside(stack.base.path())?;
-            self.files.lock().kept.pop();
+            let mut files = self.files.lock();
+            if files.kept.pop().is_none() {
+                files.genesis = None;
+            }
         }
         Ok(None)
     }
@@ -163,6 +178,16 @@ impl SnapshotStore {
         added
     }
 
+    /// Names the draft of the genesis. A power cut may take the name, which costs only time.
+    pub(crate) fn add_genesis(&self, draft: &Path) -> Result<()> {
+        let _alone = self.changing.lock();
+        let path = self.dir.join(GENESIS);
+        fs::rename(draft, &path)?;
+        let file = SnapshotFile::open(&path)?;
+        self.files.lock().genesis = Some(file.into());
+        Ok(())
+    }
+
     fn seal_and_name(&self, draft: &Path, seal: Seal) -> Result<()> {
         let new = seal.checkpoint().height;
         SnapshotFile::add_seal(draft, seal)?;
@@ -176,13 +201,17 @@ impl SnapshotStore {
         fs::rename(draft, &path)?;
         self.sync_names()?;
         let file = Arc::new(SnapshotFile::open(&path)?);
-        let needless: Vec<_> = {
-            let Files { kept, deltas, .. } = &mut *self.files.lock();
+        let (genesis, deltas): (_, Vec<_>) = {
+            let Files { kept, genesis, deltas, .. } = &mut *self.files.lock();
             kept.push(file);
-            deltas.extract_if(.., |delta| delta.checkpoint().height <= new).collect()
+            (
+                genesis.take(),
+                deltas.extract_if(.., |delta| delta.checkpoint().height <= new).collect(),
+            )
         };
         // What cannot be removed now is removed after the next start.
-        needless.iter().for_each(|delta| drop(fs::remove_file(delta.path())));
+        genesis.inspect(|file| drop(fs::remove_file(file.path())));
+        deltas.iter().for_each(|delta| drop(fs::remove_file(delta.path())));
         Ok(())
     }
 
@@ -237,9 +266,14 @@ impl SnapshotStore {
         self.files.lock().kept.iter().rfind(|file| height(file) < limit).cloned()
     }
 
+    /// Whether it has a snapshot or the genesis, for deltas to follow.
+    pub(crate) fn has_base(&self) -> bool {
+        self.newest_stack().is_some()
+    }
+
     fn newest_stack(&self) -> Option<Stack> {
-        let Files { kept, deltas, .. } = &*self.files.lock();
-        Some(Stack::new(kept.last()?, deltas))
+        let Files { kept, genesis, deltas, .. } = &*self.files.lock();
+        Some(Stack::new(kept.last().or(genesis.as_ref())?, deltas))
     }
 
     /// Those of the newest snapshot, or 0 if there is a later delta to which it does not lead.
@@ -252,17 +286,20 @@ impl SnapshotStore {
     /// The height of the latest state that is offered to peers.
     pub(crate) fn offered(&self) -> Option<Height> {
         let stack = self.newest_stack()?;
-        Some(if is_patched_for_peers(&stack.base) { stack.height() } else { height(&stack.base) })
+        let offered =
+            if is_patched_for_peers(&stack.base) { stack.height() } else { height(&stack.base) };
+        (offered > Height(0)).then_some(offered)
     }
 
     /// The state at `wanted`, for a peer.
     pub(crate) fn lend(&self, peer: ValidatorId, wanted: Height) -> Option<Arc<Loan>> {
-        let Files { kept, deltas, loans } = &mut *self.files.lock();
+        let Files { kept, genesis, deltas, loans } = &mut *self.files.lock();
         loans.lend(peer, wanted, || {
-            let base = kept.iter().rfind(|base| height(base) <= wanted)?;
+            let base = genesis.iter().chain(&*kept).rfind(|base| height(base) <= wanted)?;
             let deltas = (deltas.iter())
                 .filter(|delta| is_patched_for_peers(base) && delta.checkpoint().height <= wanted);
-            Some(Stack::new(base, deltas)).filter(|stack| stack.height() == wanted)
+            Some(Stack::new(base, deltas))
+                .filter(|stack| stack.height() == wanted && stack.seal().is_some())
         })
     }
 

@@ -12,7 +12,7 @@ use std::{
 };
 
 use anyhow::Result;
-use tallyrun_protocol::{Genesis, Timestamp};
+use tallyrun_protocol::{Genesis, Height, Timestamp};
 use tallyrun_state::Snapshot;
 use tallyrun_store::Disk;
 
@@ -82,6 +82,11 @@ impl SnapshotWriter {
             resumed = Instant::now();
             self.check_room()
         })?;
+        if height == Height(0) {
+            self.shared.snapshot_store.add_genesis(&draft)?;
+            tracing::info!(took_ms = started.elapsed().as_millis(), "saved the genesis");
+            return Ok(());
+        }
 
         match self.sealer.clone().seal(&block, |time| wanted.check().and_then(|()| self.rest(time)))
         {

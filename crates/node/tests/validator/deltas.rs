@@ -10,7 +10,7 @@ use tallyrun_protocol::Height;
 
 use crate::{
     network::{Network, OPENING_CASH, eventually},
-    snapshots::{cash, damage, restart, running, snapshot_above, snapshots},
+    snapshots::{cash, damage, frequent, restart, running, snapshot_above, snapshots},
 };
 
 /// The first snapshot stays the only one.
@@ -76,6 +76,35 @@ async fn a_restart_goes_on_from_the_last_delta_before_any_that_is_damaged_or_mis
     network.until(3, |status| status.certified >= *last).await;
     assert_eq!(cash(&network, 3).await, OPENING_CASH - 4);
     assert_eq!(snapshots(&data).len(), 1);
+}
+
+#[tokio::test]
+async fn deltas_follow_a_large_genesis_until_there_is_a_snapshot() {
+    let mut network = Network::with_accounts(1, 2_000_001);
+    let data = network.config(0).data.clone();
+    let genesis = data.join("snapshots/genesis");
+    // An idle chain has grown enough for a delta after 64 blocks, and for a snapshot after 512.
+    network.config(0).history = History { snapshot_min_mib: 2, ..only_deltas() };
+    network.start_the_rest().await;
+    let paid = network.settle(0, &network.payment(1, 100_000)).await.height();
+    eventually(async || deltas(&data).pop().filter(|last| last.0 >= paid && genesis.exists()))
+        .await;
+    network.stop(0);
+    assert_eq!(snapshots(&data), []);
+    let (last, _) = deltas(&data).pop().unwrap();
+    assert_eq!(restart(&mut network, 0).await, last + 1);
+
+    network.stop(0);
+    damage(&genesis);
+    assert_eq!(restart(&mut network, 0).await, Height(1));
+    assert_eq!(cash(&network, 0).await, OPENING_CASH - 1);
+    eventually(async || genesis.exists().then_some(())).await;
+
+    network.stop(0);
+    network.config(0).history = frequent();
+    network.start_the_rest().await;
+    snapshot_above(&mut network, 0, last).await;
+    eventually(async || (!genesis.exists()).then_some(())).await;
 }
 
 #[tokio::test]

@@ -9,29 +9,36 @@ use tallyrun_protocol::record::{
 use tallyrun_protocol::{Account, PartyId, codec};
 
 use super::{ACCOUNTS, CASH, Image, Segment, cash_in, standing_in};
+use crate::memory::prefetch;
 use crate::portfolio::Portfolio;
-use crate::varint::{put, take};
+use crate::varint::{put_at, take};
 
 /// How many accounts ahead a portfolio is asked for.
 const AHEAD: usize = 16;
+/// The most bytes of an account without its securities, and of each of those.
+const MAX_BARE_BYTES: usize = 40;
+const MAX_SLOT_BYTES: usize = 15;
 
 impl Segment {
     /// The first `len` accounts. If it is preserving they are as they were when that started, and it stops.
     pub(crate) fn encode(&mut self, len: usize) -> Vec<u8> {
         let mut preserved = Vec::from_iter(self.preserved.take().unwrap_or_default());
         preserved.sort_unstable_by_key(|&(offset, _)| std::cmp::Reverse(offset));
-        let (mut out, mut spare) = (Vec::with_capacity(16 * len), Vec::new());
+        let (mut out, mut spare) = (vec![0; 16 * len], Vec::new());
+        let mut end = 0;
         for offset in 0..len as u16 {
-            let later = (usize::from(offset) + AHEAD) % ACCOUNTS;
-            self.portfolio(later as u16).inspect(|portfolio| portfolio.prefetch_top());
-            match preserved.pop_if(|(changed, _)| *changed == offset) {
-                Some((_, old)) => encode(&old.record, old.portfolio.as_deref(), &mut out),
+            let later = |steps| ((usize::from(offset) + steps * AHEAD) % ACCOUNTS) as u16;
+            prefetch(self.record(later(3)));
+            self.portfolio(later(1)).inspect(|portfolio| portfolio.prefetch_top());
+            end = match preserved.pop_if(|(changed, _)| *changed == offset) {
+                Some((_, old)) => encode(&old.record, old.portfolio.as_deref(), &mut out, end),
                 None => {
                     let slots = self.portfolio(offset).map(|all| all.sorted(&mut spare));
-                    encode(self.record(offset), slots, &mut out);
+                    encode(self.record(offset), slots, &mut out, end)
                 }
-            }
+            };
         }
+        out.truncate(end);
         out
     }
 
@@ -73,28 +80,45 @@ impl Segment {
     }
 }
 
-#[inline]
-fn encode(record: &[u8; 64], portfolio: Option<&[Slot]>, out: &mut Vec<u8>) {
+/// Writes from `at` on, and returns where it has ended. It lengthens `out` as needed, and may spoil the rest.
+#[inline(always)]
+fn encode(
+    record: &[u8; 64],
+    portfolio: Option<&[Slot]>,
+    out: &mut Vec<u8>,
+    mut at: usize,
+) -> usize {
     let inline = || &record[SECURITIES_AT..].as_chunks().0[..record[COUNT_AT].into()];
     let slots = portfolio.unwrap_or_else(inline);
     if slots.last().is_some_and(|last| asset_in(last) >= HELD) {
         let image = Image { record: *record, portfolio: portfolio.map(Box::from) };
-        *out = codec::encode_into(std::mem::take(out), &image.account());
-        return;
+        let bytes = codec::encode(&image.account());
+        with_room(out, at + bytes.len())[at..][..bytes.len()].copy_from_slice(&bytes);
+        return at + bytes.len();
     }
+    let out = with_room(out, at + MAX_BARE_BYTES + MAX_SLOT_BYTES * slots.len());
     let (Standing { member, frozen }, cash) = (standing_in(record), cash_in(record));
-    put(out, member.0);
-    out.push(frozen.into());
-    put(out, slots.len() as u64 + u64::from(cash > 0));
+    put_at(out, &mut at, member.0);
+    put_at(out, &mut at, frozen.into());
+    put_at(out, &mut at, slots.len() as u64 + u64::from(cash > 0));
     if cash > 0 {
-        put(out, CASH.into());
-        put(out, cash);
+        put_at(out, &mut at, CASH.into());
+        put_at(out, &mut at, cash);
     }
     for slot in slots {
-        put(out, asset_in(slot).into());
-        put(out, amount_in(slot));
+        put_at(out, &mut at, asset_in(slot).into());
+        put_at(out, &mut at, amount_in(slot));
     }
-    out.push(0);
+    put_at(out, &mut at, 0);
+    at
+}
+
+#[inline(always)]
+fn with_room(out: &mut Vec<u8>, len: usize) -> &mut [u8] {
+    if out.len() < len {
+        out.resize(len + len / 4, 0);
+    }
+    out
 }
 
 /// An account with nothing on hold, and its cash. Its securities go into `slots`.

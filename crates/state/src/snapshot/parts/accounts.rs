@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
+use std::time::Instant;
 
 use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 use serde::{Deserialize, Serialize};
@@ -18,8 +19,11 @@ use crate::segment::Segment;
 use crate::shard::SHARDS;
 
 /// Execution has the accounts to itself for a whole block, so under load a snapshot gets a turn only between
-/// two blocks. It then encodes segments until it has this many bytes, which takes some 5 ms.
+/// two blocks. It then encodes segments until it has this many bytes, which takes some 3 ms.
 const BYTES_PER_TURN: usize = 3 << 20;
+/// That would crawl while execution never rests. So a turn goes on for this part of the wait for it, up to a size.
+const WAIT_PARTS: u32 = 8;
+const MAX_BYTES_PER_TURN: usize = 48 << 20;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Digests {
@@ -73,14 +77,18 @@ impl Writer {
         segment_chunk::encode(&bytes, accounts_in(segment, self.count))
     }
 
+    #[expect(clippy::disallowed_methods, reason = "the length of a turn changes no byte")]
     fn copy_from(&mut self, first: usize) {
+        let asked = Instant::now();
         let mut accounts = self.accounts.write();
+        let end = Instant::now() + asked.elapsed() / WAIT_PARTS;
         let mut copied_bytes = 0;
         for segment in first..segments_for(self.count) {
             let bytes = accounts.segment_mut(segment).encode(accounts_in(segment, self.count));
             copied_bytes += bytes.len();
             self.copied.push_back(bytes);
-            if copied_bytes >= BYTES_PER_TURN {
+            let most = if Instant::now() < end { MAX_BYTES_PER_TURN } else { BYTES_PER_TURN };
+            if copied_bytes >= most {
                 break;
             }
         }
