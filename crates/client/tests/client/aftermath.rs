@@ -44,6 +44,8 @@ struct Asked {
     place: u8,
     id: Digest,
     expiry: Timestamp,
+    /// Whether the request lets the validator wait for the envelope's fate.
+    may_wait: bool,
 }
 
 impl Asked {
@@ -66,13 +68,15 @@ async fn client_of<F: Future<Output = Fate> + Send>(
                 let answer = answer.clone();
                 tokio::spawn(async move {
                     let is_group = !request.uri().path().starts_with("/v1/envelopes");
+                    let may_wait = request.uri().path() != "/v1/inquiries"
+                        && !request.uri().query().is_some_and(|query| query.contains("wait=none"));
                     let subjects = subjects_of(request, network).await?;
                     let mut stream = respond.send_response(Response::new(()), false).ok()?;
                     for ((id, expiry), place) in subjects.into_iter().zip(0..=u8::MAX) {
                         let fate = tokio::select! {
                             biased;
                             _ = poll_fn(|context| stream.poll_reset(context)) => return None,
-                            fate = answer(Asked { validator, place, id, expiry }) => fate,
+                            fate = answer(Asked { validator, place, id, expiry, may_wait }) => fate,
                         };
                         let mut bytes = Vec::new();
                         match is_group {
@@ -127,6 +131,14 @@ fn network(validators: usize) -> (Genesis, Arc<Chain>, Envelope) {
 
 fn result_in(chain: &Chain, asked: Asked) -> Option<Fate> {
     chain.result(asked.id).map(|result| Fate::Certified(result.into()))
+}
+
+/// While the chain stands still, whoever waits for a fate waits for ever.
+async fn while_stalled(asked: Asked, result: Option<Fate>) -> Fate {
+    match result {
+        None if asked.may_wait => pending().await,
+        result => result.unwrap_or(Fate::Unknown),
+    }
 }
 
 async fn after(delay: Duration, fate: Fate) -> Fate {
@@ -229,6 +241,35 @@ async fn a_backlog_gets_its_verdicts_although_no_answer_is_prompt() {
     assert!(took < Duration::from_secs(1), "{took:?}");
 }
 
+/// The envelopes join the backlog together, or one by one while earlier requests are open.
+#[tokio::test(start_paused = true)]
+async fn a_busy_validator_has_only_one_request_about_expired_envelopes_at_a_time() {
+    for apart_ms in [0, 30] {
+        let (genesis, chain, _) = network(4);
+        let desks = Arc::new([(); 4].map(Mutex::new));
+        let (count, collisions) = watch::channel(0);
+        let client = client_of(&genesis, move |asked| {
+            let statement = asked.statement(&chain);
+            let desks = desks.clone();
+            let count = count.clone();
+            async move {
+                let desk = desks[asked.validator].try_lock();
+                count.send_modify(|count| *count += u32::from(desk.is_err()));
+                after(if asked.place == 0 { PROMISED / 4 } else { TURN }, statement).await
+            }
+        })
+        .await;
+        let lookup = async |nth: u64| {
+            let delay = Duration::from_millis(nth * apart_ms);
+            sleep(delay).await;
+            client.lookup(&long_expired(&client), 16 * PROMISED - delay).await
+        };
+        let verdicts = join_all((0..100).map(lookup)).await;
+        assert!(verdicts.iter().all(|verdict| matches!(verdict, Verdict::Expired(_))));
+        assert_eq!(*collisions.borrow(), 0);
+    }
+}
+
 /// A third are silent, and the others answer only once they have all been asked.
 #[tokio::test(start_paused = true)]
 async fn an_expiry_is_asked_of_more_validators_at_once_than_can_be_silent() {
@@ -259,19 +300,24 @@ async fn behind_a_backlog(client: &Client, envelope: &Envelope) -> Verdict {
 #[tokio::test(start_paused = true)]
 async fn a_result_does_not_wait_behind_expiries_that_a_stalled_chain_cannot_prove() {
     let (genesis, chain, settled) = network(4);
-    let answer =
-        move |asked| after(Duration::ZERO, result_in(&chain, asked).unwrap_or(Fate::Unknown));
+    let answer = move |asked| while_stalled(asked, result_in(&chain, asked));
     let verdict = behind_a_backlog(&client_of(&genesis, answer).await, &settled).await;
     assert!(matches!(verdict, Verdict::Certified(_)), "{verdict:?}");
 }
 
 #[tokio::test(start_paused = true)]
 async fn nor_does_it_if_the_home_denies_it_or_is_silent() {
-    for home_takes in [Duration::ZERO, 10 * AMPLE] {
+    for is_silent in [false, true] {
         let (genesis, chain, settled) = network(4);
-        let answer = move |asked: Asked| match asked.validator {
-            0 => after(home_takes, Fate::Unknown),
-            _ => after(Duration::ZERO, result_in(&chain, asked).unwrap_or(Fate::Unknown)),
+        let answer = move |asked: Asked| {
+            let is_home = asked.validator == 0;
+            let result = result_in(&chain, asked).filter(|_| !is_home);
+            async move {
+                if is_home && is_silent {
+                    pending::<()>().await;
+                }
+                while_stalled(asked, result).await
+            }
         };
         let verdict = behind_a_backlog(&client_of(&genesis, answer).await, &settled).await;
         assert!(matches!(verdict, Verdict::Certified(_)), "{verdict:?}");
@@ -328,28 +374,50 @@ async fn a_result_does_not_wait_behind_expiries_that_too_few_can_state() {
     assert!(matches!(verdict, Verdict::Certified(_)), "{verdict:?}");
 }
 
-/// The answers are another envelope's result, a result that was changed, a statement about another envelope, and
-/// one true statement.
+#[derive(Clone, Copy, Debug)]
+enum Lie {
+    AnothersResult,
+    ChangedResult,
+    AnothersStatement,
+    /// The true one of validator 3, which gives it too.
+    BorrowedStatement,
+}
+
+/// Validators 2 and 3 give true statements. Those are f+1, and one short of a quorum.
 #[tokio::test(start_paused = true)]
 async fn lies_in_a_group_give_no_verdict() {
-    let (genesis, chain, settled) = network(4);
-    let other = chain.result(settled.id()).unwrap();
-    let (note, who) = watch::channel([false; 4]);
-    let client = client_of(&genesis, move |asked| {
-        note.send_modify(|who| who[asked.validator] = true);
-        let mut result = other.clone();
-        if asked.validator == 1 {
-            result.result.envelope = asked.id;
-        }
-        let lie = match asked.validator {
-            0 | 1 => Fate::Certified(result.into()),
-            2 => Asked { id: result.result.envelope, ..asked }.statement(&chain),
-            _ => asked.statement(&chain),
-        };
-        async { lie }
-    })
-    .await;
-    let verdict = behind_a_backlog(&client, &long_expired(&client)).await;
-    assert_eq!(*who.borrow(), [true; 4]);
-    assert!(matches!(verdict, Verdict::Unknown { .. }), "{verdict:?}");
+    for lies in [
+        [Lie::AnothersResult, Lie::ChangedResult],
+        [Lie::AnothersStatement; 2],
+        [Lie::BorrowedStatement; 2],
+    ] {
+        let (genesis, chain, settled) = network(4);
+        let other = chain.result(settled.id()).unwrap();
+        let lost = long_expired(&client(&genesis, simulated::over(1, |_, _| ())));
+        let id = lost.id();
+        let (note, who) = watch::channel([false; 4]);
+        let client = client_of(&genesis, move |asked| {
+            note.send_modify(|who| who[asked.validator] |= asked.id == id);
+            let mut result = other.clone();
+            let answer = match lies.get(asked.validator) {
+                Some(Lie::AnothersResult) => Fate::Certified(result.into()),
+                Some(Lie::ChangedResult) => {
+                    result.result.envelope = asked.id;
+                    Fate::Certified(result.into())
+                }
+                Some(Lie::AnothersStatement) => {
+                    Asked { id: result.result.envelope, ..asked }.statement(&chain)
+                }
+                Some(Lie::BorrowedStatement) => Asked { validator: 3, ..asked }.statement(&chain),
+                None => asked.statement(&chain),
+            };
+            async { answer }
+        })
+        .await;
+        let backlog = Vec::from_iter((0..20).map(|_| long_expired(&client)));
+        let inquiries = join_all(backlog.iter().map(|old| client.lookup(old, 10 * PROMISED)));
+        let (_, verdict) = tokio::join!(biased; inquiries, client.lookup(&lost, 5 * PROMISED));
+        assert_eq!(*who.borrow(), [true; 4]);
+        assert!(matches!(verdict, Verdict::Unknown { .. }), "{lies:?}: {verdict:?}");
+    }
 }

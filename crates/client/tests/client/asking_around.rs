@@ -380,3 +380,38 @@ async fn an_end_without_a_quorums_signatures_neither_stops_nor_holds_a_client() 
         client.ask_around(SECOND).await.unwrap();
     }
 }
+
+/// The honest validator is the last of twelve. It answers only if its question is open when all the others are.
+#[tokio::test(start_paused = true)]
+async fn trust_waits_for_a_slow_validator_however_many_liars_stall() {
+    let history = History::new(TRUE, 1);
+    let checkpoint = history.changes[0].certificate.checkpoint.id();
+    let page = codec::encode(&history.changes);
+    let open = tokio::sync::watch::Sender::new(0);
+    let serve = move |validator, socket| {
+        let open = open.clone();
+        let page = page.clone();
+        tokio::spawn(async move {
+            let mut connection = h2::server::handshake(socket).await.unwrap();
+            while let Some(Ok((_, mut respond))) = connection.accept().await {
+                let open = open.clone();
+                let page = page.clone();
+                tokio::spawn(async move {
+                    if validator < 11 {
+                        open.send_modify(|count| *count += 1);
+                        std::future::poll_fn(|context| respond.poll_reset(context)).await.ok();
+                        open.send_modify(|count| *count -= 1);
+                        return None;
+                    }
+                    sleep(10 * SECOND).await;
+                    open.subscribe().wait_for(|&count| count == 11).await.ok()?;
+                    let mut stream = respond.send_response(http::Response::new(()), false).ok()?;
+                    stream.send_data(page.into(), true).ok()
+                });
+            }
+        });
+    };
+    let client = simulated::client(&genesis(), simulated::over(12, serve));
+    client.trust(checkpoint, AMPLE).await.unwrap();
+    assert!(client.verifier().epochs().lead_through(checkpoint));
+}
