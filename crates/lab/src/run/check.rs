@@ -14,7 +14,7 @@ use tallyrun_protocol::{
     AccountId, BlockResults, Certified, CertifiedBlock, Decision, Digest, Entry, Envelope,
     EnvelopeResult, Genesis, Height, Notice, Outcome, PartyId, PublicKey, Timestamp, Transaction,
     api::Receipt,
-    development::{ISSUER, MEMBERS},
+    development::{ISSUER, MEMBERS, VENUE},
 };
 use tallyrun_rulebook::{Census, Rulebook};
 
@@ -296,11 +296,13 @@ impl Checker {
         let is_costly = member.is_some() && signers().any(|&signer| signer == ISSUER);
         let does_nothing =
             |outcome: &Outcome| outcome.is_failure() || is_costly && *outcome == Outcome::Pending;
-        // The venue books and settles by appointment, and keeps no record.
+        // The venue books and settles by appointment, and keeps no record. So its signature stands for one.
         let is_clearing = |entry: &Entry| {
             matches!(entry.transaction, Transaction::Book(_) | Transaction::Settle(_))
         };
-        let is_venues = member.is_none() && content.entries.iter().all(is_clearing);
+        let is_venues = content.entries.iter().all(is_clearing)
+            && signers().eq([&VENUE])
+            && envelope.is_well_signed();
         let is_harmless = is_expected || is_venues || result.outcomes.iter().all(does_nothing);
         let found = Found { place, leaf: result.leaf(), is_harmless, is_about_validators };
         match self.awaited.remove(&envelope.id()) {

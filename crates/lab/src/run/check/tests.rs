@@ -3,8 +3,9 @@
 use std::sync::LazyLock;
 
 use tallyrun_protocol::{
-    Aggregate, AssetId, Checkpoint, CheckpointProof, Decision, End as InstructionEnd, Ending,
-    Entry, Instruction, Reconfiguration, Side, StateCertificate, Timestamp, ValidatorId, bls,
+    Aggregate, AssetId, Booking, Checkpoint, CheckpointProof, Decision, End as InstructionEnd,
+    Ending, Entry, Instruction, Reconfiguration, Side, StateCertificate, Timestamp, ValidatorId,
+    bls,
     development::{self, opening_account},
 };
 
@@ -260,6 +261,34 @@ fn p7_a_forged_payment_result_read_and_expiry() {
         let read = &mut history.record.reads[0];
         (read.source, read.answer) = (Source::Client, None);
     });
+}
+
+#[test]
+fn p7_a_booking_that_the_venue_has_not_signed() {
+    let booking = Booking {
+        from: PAYER,
+        to: AccountId(121),
+        asset: AssetId(1),
+        quantity: 1,
+        currency: AssetId::CASH,
+        cash: 1,
+        settle_at: Timestamp(1),
+    };
+    let entries = vec![Entry::new(Transaction::Book(booking.into()))];
+    let signed_by = |party| {
+        let key = development::party_key(party);
+        Envelope::sign(GENESIS.network(), Timestamp(0), 0, entries.clone(), &[&key]).unwrap()
+    };
+    let broken_by = |envelope| {
+        let mut history = History::honest();
+        history.commit(envelope, Outcome::Matched);
+        history.broken(Depth::Follow)
+    };
+    let mut forged = signed_by(VENUE).bytes().to_vec();
+    *forged.last_mut().unwrap() ^= 1;
+    assert_eq!(broken_by(signed_by(VENUE)), []);
+    assert_eq!(broken_by(signed_by(ISSUER)), [P7]);
+    assert_eq!(broken_by(Envelope::parse(forged.into()).unwrap()), [P7]);
 }
 
 fn decision(change: Reconfiguration) -> Envelope {
