@@ -235,5 +235,6 @@ The table has the worst first. The number in an id only counts, and its letter s
 | [E11](e11-fuzzer-by-chance.md) | The fuzzer of handshakes did not play the same cases in each run | fixed |
 | [F3](f3-left-out-of-ci.md) | CI was green although fault tests failed or were skipped | **open, in part** |
 | [O25](o25-check-shares-ports.md) | The check from outside does not claim its ports, and reports a violation if another network takes them | fixed |
+| [O40](o40-the-checks-own-delays.md) | The check from outside blamed a validator for its own delays | fixed |
 | [F6](f6-kind-figures.md) | Three of the lab's checks were kinder than their names | fixed |
 | [K20](k20-slow-results.md) | Results take more than 2 s while a third are silent or lie | **open** |

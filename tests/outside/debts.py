@@ -65,6 +65,7 @@ class Audit:
             debt.owed[account, currency] += sign * cash
 
     def add_up(s):
+        legs = collections.Counter()  # how often each obligation was named by a settlement that succeeded
         for id, _, outcomes, _ in s.block["results"]:
             e = s.sent.get(id, {})
             for (kind, *row), outcome in zip(e.get("rows", ()), outcomes):
@@ -74,6 +75,7 @@ class Audit:
                     consents = s.debts[row[1]].consents
                     consents.add(row[0]) if row[2] else consents.discard(row[0])
                 if kind % LINKED == SETTLE and outcome == CODE["settled"]:
+                    legs.update(obligation for obligation, _ in row[0])
                     s.seen["sets"] += len(row[0]) > 1
                     s.seen["legs that a settler settled"] += len(row[0]) * (e["role"] == "settler")
         told = collections.defaultdict(list)  # what the members were told of one change
@@ -86,6 +88,8 @@ class Audit:
                     _, buyer, netted = event["end"]
                     id = net_id(it.account, buyer, it.asset, it.currency, it.settle_at) if netted else own_id(it.member, it.counterparty, it.trade)
                     s.owe(id, it.account, buyer, it.asset, it.quantity, it.currency, it.cash, it.settle_at)
+        for id in legs - collections.Counter(id for _, id, change in told if change == "settled"):
+            s.object("a leg settled, and no member was told", id)
         for (_, id, _), events in sorted(told.items()):
             s.change(id, [member for member, _ in events], [event for _, event in events])
 
@@ -160,5 +164,6 @@ PLANTS = [
     ("P11 a supply", settlement(mint)),
     ("P11 something moved before", lambda record: rewrite(record, "due", bool, settle_at_once)),
     ("P11 an obligation ended without", lambda record: rewrite(record, "marked", lambda it: not all(it["obligation"]["marks"]), end_alone)),
+    ("P11 a leg settled", settlement(list.remove)),
     ("the settlers left", lambda record: rewrite(record, "settled", is_orderly, list.remove)),
 ]
