@@ -17,7 +17,7 @@ pub(super) fn find(config: &Config) -> Option<String> {
     })
 }
 
-fn in_line(line: &str, config: &Config) -> Option<String> {
+pub(super) fn in_line(line: &str, config: &Config) -> Option<String> {
     let [host, port, database, user, password, ..] = &fields(line)[..] else { return None };
     let fits = |field: &str, value: Option<&str>| field == "*" || Some(field) == value;
     let own_user = config.get_user().map(String::from).or_else(|| variable("USER"));
