@@ -1,11 +1,13 @@
 // Requests to the validator that served this page.
 
 const TIMEOUT_MS = 4000;
+export const WAIT = "timeout_ms=2000";
 
 export class Refusal extends Error {
-  constructor({ code, message }) {
+  constructor({ code, message, retry_after_ms }) {
     super(message);
     this.code = code;
+    this.retryAfterMs = retry_after_ms;
   }
 }
 
@@ -40,3 +42,5 @@ export async function every(periodMs, step) {
     await pause;
   }
 }
+
+export const checkpointOf = ({ links, certificate }) => links[0] ?? certificate.checkpoint;

@@ -1,13 +1,10 @@
 // The latest transactions, and lookup of an account, a block, an envelope or a member.
 
-import { get } from "./api.js";
-import { $, count, html, plural, show } from "./page.js";
+import { WAIT, checkpointOf, get } from "./api.js";
+import { amount, assetsOf, learnAssets, symbol } from "./assets.js";
+import { $, capitalize, count, date, html, plural, sentence, show, table, words } from "./page.js";
 
 const LATEST_ROWS = 8;
-const MAX_ROWS = 500;
-const WAIT = "timeout_ms=2000";
-
-let assets = [];
 
 export async function showLatest() {
   try {
@@ -82,7 +79,7 @@ async function member(id) {
   ];
   return [
     facts({
-      Name: party.name,
+      Name: [`${party.name}  ·  `, html("a", { href: `member.html?member=${id}` }, "its own page")],
       Status: party.suspended ? "suspended" : "active",
       "Instructions kept": `${count(party.used.instructions)} of ${count(party.quotas.instructions)}`,
       Mandates: party.mandates.map(mandate).join("; ") || "none",
@@ -192,8 +189,6 @@ async function envelope(id) {
   ];
 }
 
-const checkpointOf = ({ links, certificate }) => links[0] ?? certificate.checkpoint;
-
 function signers({ certificate }) {
   const bits = certificate.quorum.signers.map((byte) => byte.toString(2)).join("");
   return `signed by ${plural(bits.replaceAll("0", "").length, "validator")}`;
@@ -273,39 +268,6 @@ const details = (fields) =>
     )
     .join(", ");
 
-/** All that are named anywhere in it. */
-const assetsOf = (fields) =>
-  Object.entries(fields ?? {}).flatMap(([name, value]) => {
-    if (typeof value === "object") return assetsOf(value);
-    return name === "asset" || name === "currency" ? [value] : [];
-  });
-
-async function learnAssets(needed) {
-  // The whole list waits for a certificate, which a network that has stalled does not make.
-  if (assets.length === 0) assets = (await get("v1/genesis")).assets;
-  if (needed.some((asset) => asset >= assets.length)) {
-    assets = (await get(`v1/assets?${WAIT}`)).listings.map((listing) => listing.asset);
-  }
-}
-
-const symbol = (asset) => assets[asset]?.symbol ?? `of asset ${asset}`;
-
-function amount(units, asset) {
-  const decimals = assets[asset]?.decimals ?? 0;
-  const scale = 10n ** BigInt(decimals);
-  const fraction = decimals > 0 ? `.${`${BigInt(units) % scale}`.padStart(decimals, "0")}` : "";
-  return `${count(BigInt(units) / scale)}${fraction} ${symbol(asset)}`;
-}
-
-/** Anybody can name a time beyond those that a date can stand for. */
-const date = (ms) => new Date(Number(ms)).toJSON()?.replace(/\.\d+/, "") ?? "never";
-
-const words = (name) => name.replaceAll("_", " ");
-
-const capitalize = (text) => text[0].toUpperCase() + text.slice(1);
-
-const sentence = (text) => `${capitalize(text)}.`;
-
 const link = (kind, id, text = count(id)) => html("a", { href: `#${kind}/${id}` }, text);
 
 const facts = (named) =>
@@ -314,17 +276,3 @@ const facts = (named) =>
     {},
     Object.entries(named).map(([name, value]) => [html("dt", {}, name), html("dd", {}, value)]),
   );
-
-function table(heads, rows) {
-  const row = (tag) => (cells) =>
-    html(
-      "tr",
-      {},
-      cells.map((cell) => html(tag, {}, cell)),
-    );
-  const more = rows.length - MAX_ROWS;
-  return [
-    html("table", {}, row("th")(heads), rows.slice(0, MAX_ROWS).map(row("td"))),
-    more > 0 ? html("p", { class: "quiet" }, `And ${count(more)} more.`) : [],
-  ];
-}

@@ -6,7 +6,7 @@ import { diagnose, nameOf } from "./diagnosis.js";
 import { showLatest, showLookup } from "./ledger.js";
 import { showLinks } from "./links.js";
 import { recordTurns, showPipeline, showValidators } from "./network.js";
-import { $, html, show } from "./page.js";
+import { $, html, onSubmit, show } from "./page.js";
 import { showLeaders, showStandings, showTimeouts } from "./standing.js";
 import { showVersions } from "./versions.js";
 
@@ -49,13 +49,6 @@ function announce({ level, title, detail }, stale = false) {
 function unreachable(error) {
   const detail = `What is shown below is old. Try another validator's console. (${error.message})`;
   announce({ level: "bad", title: "This validator is not answering", detail }, true);
-}
-
-function onSubmit(form, act) {
-  form.addEventListener("submit", (event) => {
-    event.preventDefault();
-    act(Object.fromEntries(new FormData(form)));
-  });
 }
 
 onSubmit($("#lookup"), ({ kind, id }) => {

@@ -1,5 +1,7 @@
 // Builds elements and formats numbers. Text from the network is only ever a text node.
 
+const MAX_ROWS = 500;
+
 export const $ = (selector) => document.querySelector(selector);
 
 function fill(element, attributes, children) {
@@ -33,4 +35,34 @@ export const duration = (seconds) =>
 export function size(bytes) {
   if (bytes < 1000) return `${count(bytes)} B`;
   return bytes < 1e6 ? `${compact(bytes / 1e3)} kB` : `${compact(bytes / 1e6)} MB`;
+}
+
+/** Anybody can name a time beyond those that a date can stand for. */
+export const date = (ms) => new Date(Number(ms)).toJSON()?.replace(/\.\d+/, "") ?? "never";
+
+export const words = (name) => name.replaceAll("_", " ");
+
+export const capitalize = (text) => text[0].toUpperCase() + text.slice(1);
+
+export const sentence = (text) => `${capitalize(text)}.`;
+
+export function table(heads, rows, total = rows.length) {
+  const row = (tag) => (cells) =>
+    html(
+      "tr",
+      {},
+      cells.map((cell) => html(tag, {}, cell)),
+    );
+  const more = total - Math.min(rows.length, MAX_ROWS);
+  return [
+    html("table", {}, row("th")(heads), rows.slice(0, MAX_ROWS).map(row("td"))),
+    more > 0 ? html("p", { class: "quiet" }, `And ${count(more)} more.`) : [],
+  ];
+}
+
+export function onSubmit(form, act) {
+  form.addEventListener("submit", (event) => {
+    event.preventDefault();
+    act(Object.fromEntries(new FormData(form)));
+  });
 }

@@ -1,0 +1,50 @@
+// What obligations mean for one member. The words and the sums are those of `tallyrun obligations`.
+
+const CASH = 0;
+
+/** What each side gains of each asset if all that remains settles, unless that is nothing. */
+export function gains({ low, high, asset, currency, quantity, cash }) {
+  return [
+    { side: low, asset, gain: -BigInt(quantity) },
+    { side: low, asset: currency, gain: BigInt(cash) },
+    { side: high, asset, gain: BigInt(quantity) },
+    { side: high, asset: currency, gain: -BigInt(cash) },
+  ].filter(({ gain }) => gain !== 0n);
+}
+
+/** Why one that is due has not settled. Both of its accounts must have been read. */
+export function reasons(obligation, books) {
+  const found = [];
+  const blame = (side, ours, theirs) => {
+    const isOurs = side.member === books.member;
+    found.push({ isOurs, text: isOurs ? `we ${ours}` : `counterparty ${theirs}` });
+  };
+  for (const side of [obligation.low, obligation.high]) {
+    if (side.mark === "stopped") blame(side, "have stopped it", "has stopped it");
+    if (books.parties[side.member]?.suspended) blame(side, "are suspended", "is suspended");
+    if (books.account(side.account)?.frozen) {
+      blame(side, "have frozen the account", "has frozen its account");
+    }
+  }
+  for (const { side, asset, gain } of gains(obligation)) {
+    if (gain + books.available(side.account, asset) >= 0n) continue;
+    const what = asset === CASH || asset !== obligation.asset ? "cash" : "securities";
+    blame(side, `lack ${what}`, `lacks ${what}`);
+  }
+  return found;
+}
+
+/** The sums for each account and asset of the member in which it gives more than it gets. */
+export function netDebts(obligations, member) {
+  const sums = new Map();
+  for (const { side, asset, gain } of obligations.flatMap(gains)) {
+    if (side.member !== member) continue;
+    const key = `${side.account} ${asset}`;
+    if (!sums.has(key)) sums.set(key, { account: side.account, asset, gives: 0n, gets: 0n });
+    if (gain < 0n) sums.get(key).gives -= gain;
+    else sums.get(key).gets += gain;
+  }
+  return [...sums.values()]
+    .filter(({ gives, gets }) => gives > gets)
+    .sort((one, other) => one.account - other.account || one.asset - other.asset);
+}

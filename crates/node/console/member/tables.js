@@ -1,0 +1,235 @@
+// The tables of a member's page. Each shows those of its rows that have all the words searched for.
+
+import { amount, symbol } from "../assets.js";
+import { count, date, html, table, words } from "../page.js";
+import { MOST_ITEMS } from "./books.js";
+import { gains, netDebts, reasons } from "./debts.js";
+
+const ROWS = 50;
+const MOST_ACCOUNTS = 200;
+const DAY_MS = 86_400_000;
+
+const quiet = (...text) => html("p", { class: "quiet" }, text);
+const figure = (...text) => html("span", { class: "amount" }, text);
+const toned = (level, text) => html("span", { "data-level": level }, text);
+const lines = (all) => all.map((line) => html("div", {}, line));
+export const moment = (ms) => date(ms).replace("T", " ").replace("Z", "");
+
+/** `textsOf` gives all that a row can be found by. */
+function matching(rows, search, textsOf) {
+  const wanted = search.toLowerCase().split(/\s+/).filter(Boolean);
+  if (wanted.length === 0) return rows;
+  return rows.filter((row) => {
+    const text = textsOf(row).join(" ").toLowerCase();
+    // Any few digits are somewhere in some id.
+    const isId = (word) => word.length >= 8 && row.id?.startsWith(word);
+    return wanted.every((word) => text.includes(word) || isId(word));
+  });
+}
+
+function listing(heads, rows, cellsOf, none) {
+  return rows.length === 0 ? quiet(none) : table(heads, rows.slice(0, ROWS).map(cellsOf), rows.length);
+}
+
+/** An obligation or an instruction from the member's side is a *deal*. */
+function dealOfObligation(books, obligation, references) {
+  const { id, low, high, trade, trades, settle_at, asset, currency } = obligation;
+  const sides = [low, high].filter(({ member }) => member === books.member);
+  const isLow = low.member === books.member;
+  return {
+    id,
+    obligation,
+    time: settle_at,
+    trade: trade ?? `net of ${count(Number(trades))}`,
+    reference: references[isLow ? 0 : 1],
+    otherReference: references[isLow ? 1 : 0],
+    counterparty: books.nameOf(isLow ? high.member : low.member),
+    accounts: sides.map(({ account }) => account),
+    assets: [asset, currency],
+    moves: gains(obligation).filter(({ side }) => side === sides[0]),
+  };
+}
+
+function dealOfInstruction(books, { instruction, dated, reference }) {
+  const { member, side, account, counterparty, trade, asset, quantity, cash } = instruction;
+  const isOurs = member === books.member;
+  const sign = (side === "receive") === isOurs ? 1n : -1n;
+  const currency = dated?.currency ?? 0;
+  return {
+    time: dated?.settle_at,
+    trade,
+    reference: isOurs ? reference : "",
+    otherReference: isOurs ? "" : reference,
+    counterparty: books.nameOf(isOurs ? counterparty : member),
+    accounts: isOurs ? [account] : [],
+    assets: [asset, currency],
+    moves: [
+      { asset, gain: sign * BigInt(quantity) },
+      { asset: currency, gain: -sign * BigInt(cash) },
+    ],
+    status: isOurs ? toned("unknown", "waits for the counterparty") : toned("warning", "waits for us"),
+  };
+}
+
+/** What has happened, the latest first, but for matches and falling due, which the lists show. */
+function endedDeals(books) {
+  const nameOf = (end) => (typeof end === "string" ? end : Object.keys(end)[0]);
+  const status = (name) => toned(name.includes("settled") ? "good" : "warning", words(name));
+  const ofEnding = (ending) => ({
+    ...dealOfInstruction(books, ending),
+    status: status(nameOf(ending.end)),
+  });
+  const ofEvent = ({ what, reference, postings }) => {
+    if (what.instruction) {
+      const { end, instruction } = what.instruction;
+      return nameOf(end) === "matched" ? [] : ofEnding({ ...instruction, reference, end });
+    }
+    const { change, obligation } = what.obligation;
+    if (change === "due" || change === "marked") return [];
+    const deal = dealOfObligation(books, obligation, [reference, reference]);
+    if (change !== "settled") return { ...deal, status: status(change) };
+    const own = postings.filter(({ account }) => account === deal.accounts[0]);
+    return {
+      ...deal,
+      moves: own.map((posting) => ({ asset: posting.asset, gain: BigInt(posting.amount) })),
+      status: status(deal.moves.length > 0 ? "settled in part" : "settled"),
+    };
+  };
+  const ofNotice = ({ endings, events = [], time }) =>
+    [...endings.map(ofEnding), ...events.flatMap(ofEvent)].map((deal) => ({ ...deal, time }));
+  return books.notices.flatMap(ofNotice).reverse();
+}
+
+const textsOfDeal = (deal) => [
+  deal.trade,
+  deal.reference,
+  deal.otherReference,
+  deal.counterparty,
+  ...deal.accounts,
+  ...deal.assets.map(symbol),
+];
+
+function dealTable(deals, none, { when = "Settles, UTC", last = "Status", status }) {
+  const moved = (deal, sign) => {
+    const moves = deal.moves.filter(({ gain }) => sign * gain > 0n);
+    return figure(lines(moves.map(({ asset, gain }) => amount(sign * gain, asset))));
+  };
+  const cellsOf = (deal) => [
+    deal.reference,
+    deal.trade,
+    deal.counterparty,
+    deal.accounts.join(", "),
+    moved(deal, -1n),
+    moved(deal, 1n),
+    deal.time === undefined ? "on matching" : moment(deal.time),
+    status ? status(deal) : deal.status,
+    html("code", {}, deal.id ?? ""),
+  ];
+  const terms = ["Reference", "Trade", "Counterparty", "Account", figure("We give"), figure("We get")];
+  return listing([...terms, when, last, deals.some(({ id }) => id) ? "Obligation" : ""], deals, cellsOf, none);
+}
+
+/** All that is worked out once for each reading of the books. */
+export class Desk {
+  static async of(books) {
+    const owed = books.listed.map(({ obligation, low_reference, high_reference }) =>
+      dealOfObligation(books, obligation, [low_reference, high_reference]),
+    );
+    const tomorrow = (Math.floor(books.status.time / DAY_MS) + 1) * DAY_MS;
+    const open = owed.filter(({ obligation }) => !obligation.due_since);
+    const byTonight = owed.filter(({ time }) => time < tomorrow).map(({ obligation }) => obligation);
+    const hasAllOfToday = owed.length < MOST_ITEMS || owed.at(-1).time >= tomorrow;
+    const debts = hasAllOfToday ? netDebts(byTonight, books.member) : [];
+    await books.readAccounts(debts.map(({ account }) => account));
+    for (const debt of debts) {
+      debt.has = books.available(debt.account, debt.asset);
+      debt.needs = debt.gives - debt.gets - debt.has;
+    }
+    const ofOthers = books.others.filter(({ instruction }) => instruction.member !== books.member);
+    return Object.assign(new Desk(), {
+      books,
+      hasAllOfToday,
+      needs: debts.filter(({ needs }) => needs > 0n),
+      fails: owed.filter(({ obligation }) => obligation.due_since),
+      today: open.filter(({ time }) => time < tomorrow),
+      later: open.filter(({ time }) => time >= tomorrow),
+      unmatched: [...ofOthers, ...books.own].map((side) => dealOfInstruction(books, side)),
+      lately: endedDeals(books),
+    });
+  }
+
+  /** What to show, by the selector of its place. */
+  async tables(search, furtherAccounts) {
+    const none = search.trim() ? "Nothing matches the search." : "None.";
+    const found = (deals) => matching(deals, search, textsOfDeal);
+    const fails = found(this.fails);
+    const sides = fails.slice(0, ROWS).flatMap(({ obligation }) => [obligation.low, obligation.high]);
+    await this.books.readAccounts(sides.map(({ account }) => account));
+    const accounts = await this.#ownAccounts(furtherAccounts);
+    const total = count(Number(this.books.parties[this.books.member].used.accounts));
+    const whileOpen = { status: (deal) => lines(["matched", ...this.#marks(deal, ["waived", "stopped"])]) };
+    return {
+      "#fails > div": dealTable(fails, none, { last: "Reason", status: (deal) => this.#why(deal) }),
+      "#funding > div": this.#funding(search, none),
+      "#today > div": dealTable(found(this.today), none, whileOpen),
+      "#positions > div": this.#positions(accounts, search, none),
+      "#positions small": `${accounts.length} of ${total} accounts: those named on this page, and those you add`,
+      "#unmatched > div": dealTable(found(this.unmatched), none, {}),
+      "#later > div": dealTable(found(this.later), none, whileOpen),
+      "#lately > div": dealTable(found(this.lately), none, { when: "When, UTC" }),
+    };
+  }
+
+  #marks({ obligation }, kinds) {
+    const marked = [obligation.low, obligation.high].filter(({ mark }) => kinds.includes(mark));
+    return marked.map(({ member, mark }) => toned("warning", `${mark} by ${this.books.nameOf(member)}`));
+  }
+
+  #why(deal) {
+    const found = reasons(deal.obligation, this.books);
+    const shown = found.map(({ isOurs, text }) => toned(isOurs ? "bad" : "warning", text));
+    if (found.length === 0) shown.push(toned("unknown", "funded, and waits for a settler"));
+    return lines([...shown, ...this.#marks(deal, ["waived"])]);
+  }
+
+  #funding(search, none) {
+    if (!this.hasAllOfToday) {
+      const command = `tallyrun obligations ${this.books.member} --funding`;
+      return quiet("There are too many obligations to sum here. Run ", html("code", {}, command), ".");
+    }
+    const cellsOf = ({ account, asset, gives, gets, has, needs }) => [
+      `${account}`,
+      ...[gives, gets, has].map((units) => figure(amount(units, asset))),
+      figure(toned("bad", amount(needs, asset))),
+    ];
+    const rows = matching(this.needs, search, ({ account, asset }) => [account, symbol(asset)]);
+    return listing(["Account", ...["Gives", "Gets", "Has", "Needs"].map((head) => figure(head))], rows, cellsOf, none);
+  }
+
+  /** The ledger keeps no list of a member's accounts, which can be millions. */
+  async #ownAccounts(further) {
+    const deals = [this.fails, this.today, this.unmatched, this.later, this.lately].flat();
+    const named = new Set([...further, ...deals.flatMap(({ accounts }) => accounts)]);
+    const ids = [...named].slice(0, MOST_ACCOUNTS).sort((one, other) => one - other);
+    await this.books.readAccounts(ids);
+    return ids.filter((id) => this.books.account(id)?.member === this.books.member);
+  }
+
+  #positions(ids, search, none) {
+    const all = ids.flatMap((id) => {
+      const { holdings } = this.books.account(id);
+      return [...(holdings.size > 0 ? holdings : [[0, 0n]])].map(([asset, units]) => ({ account: id, asset, units }));
+    });
+    const cellsOf = ({ account, asset, units }) => {
+      const available = this.books.available(account, asset);
+      return [
+        [`${account} `, this.books.account(account).frozen ? toned("bad", "frozen") : ""],
+        figure(amount(units, asset)),
+        figure(units > available ? amount(units - available, asset) : ""),
+        figure(amount(available, asset)),
+      ];
+    };
+    const rows = matching(all, search, ({ account, asset }) => [account, symbol(asset)]);
+    return listing(["Account", figure("Balance"), figure("Of which held"), figure("Available")], rows, cellsOf, none);
+  }
+}
