@@ -55,4 +55,4 @@ The rest is at 5a46c5f, on five cores of a Xeon with a load average of 15 to 47 
 | `waive` | 256 | 0.15 |
 | `appoint` | 32 | 0.15 |
 
-A leg and a waiver pay mostly for the room of their two events. One settler is still [too slow for a million nets](bugs/l15-slow-settler.md).
+A leg and a waiver pay mostly for the room of their two events.

@@ -2,8 +2,8 @@
 
 The ledger checks each `settle`, so [the settler](../docs/clearing.md#the-settler) need not be right, only useful. It lists what is due once, follows the certified chain from there, and can be killed at any moment.
 
-**It trims, and does not solve.** It begins with all of 950 obligations, and cuts those that take from a position which is short, the latest first, until none is. With parts allowed, that came within a point of a linear
-program's optimum in a model of a scarce day. Several envelopes travel at once only if the funds that each needs are there whichever comes first.
+**It rations, and then trims.** Over all due nets it first decides [which to leave out](#what-settles). Each envelope then takes what its legs can have alone, what each security can, and what takes several: it raises the legs to their
+rations, and cuts those that take from a position which is short. An envelope counts only on funds that are there whichever of the others come first, so hundreds can travel at once.
 
 **A net is not an exchange at an agreed price.** Who buys and sells the same shares is left with a bare payment. A settler that paid those whenever the house had the cash would let a member take its gains and fail its losses.
 
@@ -19,21 +19,45 @@ At first each *pair* of members had a vote, which gave two members three of five
 
 **One member can void every set that it is in,** by emptying its account for a block. After a refusal the settler looks in the chain for who moved first, and tries that member's obligations alone for a time that doubles.
 
-## Measured
+## What settles
 
-`pytest tests/test_clearing_day.py -rP` has 10,000 trades of 60 members in 40 securities, which leave 1,982 nets against the house, on four validators. The order of a pass is random, and each of the settler's figures is one or two runs.
-The model is the same trimming without a network, with sets of 512, on the same trades and funds.
+The day is that of `tests/trading_day.py`: a million trades of 100 members in 2,000 securities, which leave 140,003 nets against a house that has 0.1% of their value in cash. The *small* day had 10,000 trades of 60 members in 40 securities.
+The optimum is a linear program's (HiGHS), with one set of any size and no rule on gains.
 
-| Share of the value that settles | One set for each envelope | And then one for each security | The model | A linear program |
+| Share of the value | Aim | Optimum | Each envelope by itself | With rations |
 |---|---|---|---|---|
-| A twentieth of the debtors are short | 96.5%, in 1.78 legs for each net | 97.0% and 97.5%, in 1.76 and 1.53 | 96.4%, in 2.0 | |
-| The largest payer is suspended: the others' nets | 61% and 62% | 75% and 79% | 69% to 78% | 88% |
+| A twentieth of the needs are met only in part | 98% | 98.52% | 98.3% | **98.45%, in 1.33 legs for each net** |
+| The largest payer, which is in 4% of the trades, is suspended: the others' nets | 96% | 97.95% | 93.9% to 95.6% | **97.91%** |
+| Exactly the net needs | all | all | all | **all** |
+| The small day, scarce | | 97.88% | 96.9% to 97.5% | 97.7% |
+| The small day, whose largest payer is in 38% of the trades | | 88.43% | 75% to 80% | 88.4% |
 
-Larger sets are worse when cash is short, which we had not expected: with 950 the model too gets only 51% to 64%. A cut in one security leaves its seller short of cash for another, and so on until little is left.
-So what the large set leaves out is tried again by security.
+The bold figures are one run each of `pytest tests/test_clearing_day.py --full-size -rP`, with two million `book`s on four validators. The others are of the planner without a network, stopped after 30 passes in the second row's fourth column.
+The tests once ran the small day, with floors of 96% and 69%. No plan reaches the aims there, since the house cannot pass on what its busiest member does not deliver. Now CI books the large day's nets directly, and asks for the aims.
 
-**The aims were 98% and 96%, and this day misses both.** In a small day one fail weighs more: for a million trades the model gives 99.0% in 1.29 legs, but the settler has not been run on those.
-The 96% came from a day whose largest payer happened to be in 4% of the trades. Here it is the busiest member, and even with a million trades the model gives only 83% to 89%. A house needs a default fund and buy-ins for that.
+| Tried, on the small day's default | Gives |
+|---|---|
+| One large set, then each security, then each leg | 76% to 78% |
+| The reverse order, into one set that never loses what it has (kept) | 78% to 81%, and a tenth fewer legs |
+| The same, cutting the largest first | 82% to 85%, but only 95.6% on the large day |
+| Trimming all nets at once, and taking that as the limit | 16% to 64%. Cuts spread through the cash until little is left |
+| **A toll on each scarce position, by the method of multipliers** (kept) | 88.4%, with 30 sweeps or 1,000, and with steps ten times smaller or larger |
 
-The tests guard only against getting worse. That of the default first asked for 96%, and then for 76%, which was one run of the model. The settler failed both, the second with 75.4%. It now asks for the least of the model's six runs.
-That of the small scarce day also failed 98% before it was given the model's 96%.
+We had meant to keep anything like a solver out, since greed with parts was within a point of the optimum on scarce days. After a default it is not: the house pays for shares that no buyer can take, and cannot undo it.
+The tolls take a hundred lines, and nothing rests on them, since they only limit what the exact trimming tries. A day with another seed, which we did not tune on, gave 98.40% of a possible 98.45%.
+
+Two things went wrong with them. They can keep cash for half a share, so a pass without rations follows one that finds nothing. And a share that was a thousandth too small left a rest that no part may move, so they get 2% of leeway.
+
+**Left:** if the house has no cash at all, 0.9% to 1.3% of the large day's value stays locked even with exactly the net needs. It would take a set of some 4,000 legs.
+
+## How fast
+
+A leg is 256 units of work, so a million are 256 MB. Blocks of 8 MiB, at 5.4 a second between continents, would take 5.7 s. If half of each is left to others, that is 11 s. Before that come the 123 blocks in which they fall due, or 23 s.
+
+The first settler did 7,500 legs a second.
+
+| What held it | Change | Gain |
+|---|---|---|
+| A lane takes 2 MiB of one party at a time | Its envelopes go through all validators | Not measured apart |
+| It waited for a whole round, and then read every account again | It plans whenever a block makes room, and applies the chain's postings to what it has read once | Both together: 35,000 to 40,000 legs a second |
+| A round ended at the first envelope that needed another's gains. With real funding that was always the second | Each is planned on what is surely there | 96% of the large day in 10 round trips, where it took 254 |

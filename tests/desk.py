@@ -111,8 +111,13 @@ class Desk:
                     settler.kill()
 
     def legs_sent(self, name: str = "settler") -> int:
-        rounds = map(json.loads, (self.network.folder / name).read_text().splitlines())
-        return sum(it["settled_legs"] + it["refused_legs"] for it in rounds)
+        return sum(it["settled_legs"] + it["refused_legs"] for it in self._rounds(name))
+
+    def legs_settled(self, name: str) -> int:
+        return sum(it["settled_legs"] for it in self._rounds(name))
+
+    def _rounds(self, name: str) -> Iterator[dict]:
+        return map(json.loads, (self.network.folder / name).read_text().splitlines())
 
 
 @contextlib.contextmanager

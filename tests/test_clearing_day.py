@@ -1,102 +1,97 @@
 """A day's trades through a clearing house, on real validators with `tallyrun settler`.
 
-With `--full-size` a day has a million trades. The figures are printed.
+The day has a million trades, which come to 140,003 nets. Only with `--full-size` are they booked
+one by one. The figures are printed.
 """
 
 import contextlib
-import itertools
-import math
-import random
+import os
+import signal
 import time
-from collections import Counter, defaultdict
+from collections import Counter
 
+import numpy as np
 import pytest
 
 import readers
 import tallyrun as t
-from desk import VENUE, Desk, in_seconds, open_desk
+from desk import BANK, ISSUER, VENUE, Desk, in_seconds, open_desk
 from devnet import eventually
+from trading_day import TradingDay
 
-HOUSE = 99
+HOUSE = 102
 
 
 @pytest.fixture
 def desk(tmp_path):
     with open_desk(tmp_path, "--no-settler") as desk:
+        desk.key(HOUSE)
+        proven = desk.run(f"keys prove {HOUSE}.key --admission member").strip()
+        desk.run(f"govern admit-party house member {proven}")
+        appointment = t.Appoint(HOUSE, VENUE, books=True, settles=True)
+        desk.send([t.GrantMandate(HOUSE, VENUE), appointment], HOUSE)
         yield desk
 
 
-@pytest.fixture
-def day(desk, full_size):
-    return Day(desk, *((1_000_000, 99, 1_000) if full_size else (10_000, 60, 40)))
+class Clearing:
+    """A day on the ledger, where each member and the house have a new account."""
 
-
-class Day:
-    """Members and securities follow Zipf's law, and each member leans to one side in each security.
-
-    Values are log-normal around 4,000 dollars, and prices wander by 1%.
-    """
-
-    def __init__(self, desk: Desk, trades: int, members: int, securities: int) -> None:
-        self.desk, self.dice = desk, random.Random(1)
-        dice, assets = self.dice, range(1, securities + 1)
+    def __init__(self, desk: Desk, day: TradingDay) -> None:
+        self.desk, self.day, self.given = desk, day, Counter()
+        members, assets = day.shape
         *self.accounts, self.house = desk.empty_accounts(*range(members), HOUSE)
-        self.price = {it: max(100, dice.lognormvariate(math.log(5000), 1)) for it in assets}
-        bias = {account: dice.gauss(0, 0.05) for account in self.accounts}
-        lean = {(it, asset): dice.gauss(bias[it], 0.3) for it in bias for asset in assets}
-        traders = self._zipf(self.accounts)
-        self.trades = []
-        for asset in itertools.islice(self._zipf(assets), trades):
-            seller = next(traders)
-            buyer = next(it for it in traders if it != seller)
-            if dice.random() > 1 / (1 + math.exp(lean[buyer, asset] - lean[seller, asset])):
-                seller, buyer = buyer, seller
-            quantity = math.ceil(dice.lognormvariate(math.log(400_000), 1.5) / self.price[asset])
-            cash = int(quantity * self.price[asset] * dice.gauss(1, 0.01))
-            self.trades.append((seller, buyer, asset, quantity, cash))
-        self.gross = sum(cash for *_, cash in self.trades)
+        unlisted = range(1_001, assets)
+        desk.send([t.CreateAsset(ISSUER, f"S{asset}", 0) for asset in unlisted], ISSUER)
+        desk.send([t.Issue(BANK, asset, 10**9) for asset in unlisted], ISSUER)
 
-        # What each account needs of each asset in the end, and if each trade settled at its turn.
-        debts, self.peak = Counter(), defaultdict(int)
-        for seller, buyer, asset, quantity, cash in self.trades:
-            for giver, taker, what, amount in [
-                (seller, buyer, asset, quantity),
-                (buyer, seller, t.CASH, cash),
-            ]:
-                debts[giver, what] += amount
-                debts[taker, what] -= amount
-                self.peak[giver, what] = max(self.peak[giver, what], debts[giver, what])
-        self.net, self.gains = +debts, -debts
+    def by_account(self, table: np.ndarray) -> dict[tuple[int, int], int]:
+        places = np.argwhere(table).tolist()
+        return {(self.accounts[row], asset): int(table[row, asset]) for row, asset in places}
 
-    def _zipf(self, options):
-        weights = list(itertools.accumulate(1 / rank for rank in range(1, len(options) + 1)))
-        while True:
-            yield from self.dice.choices(options, cum_weights=weights, k=10_000)
+    def fund(self, table: np.ndarray) -> None:
+        self._give(self.by_account(table))
 
-    def book(self) -> None:
-        self.date = in_seconds(8 + len(self.trades) / 5_000)
-        books = [
-            t.Book(from_, to, asset, quantity, t.CASH, cash, self.date)
-            for seller, buyer, asset, quantity, cash in self.trades
-            for from_, to in [(seller, self.house), (self.house, buyer)]
-        ]
+    def fund_the_house(self) -> None:
+        """With 0.1% of the day's value."""
+        self._give({(self.house, t.CASH): int(self.day.cash.sum()) // 1_000})
+
+    def _give(self, amounts: dict[tuple[int, int], int]) -> None:
+        self.desk.fund(amounts)
+        self.given += by_asset(amounts)
+
+    def book(self, one_by_one: bool) -> None:
+        trades = list(self._each_trade() if one_by_one else self._each_net())
+        self.date = in_seconds(12 + len(trades) / 8_000)
+        books = [t.Book(*terms, t.CASH, cash, self.date) for *terms, cash in trades]
         self.desk.send(books, VENUE)
-        self.nets = self.desk.owed()
+
+    def _each_trade(self):
+        for seller, buyer, *terms in self.day.rows():
+            yield self.accounts[seller], self.house, *terms
+            yield self.house, self.accounts[buyer], *terms
+
+    def _each_net(self):
+        """One that is no exchange takes a sale and a purchase."""
+        for member, asset in np.argwhere(self.day.trades).tolist():
+            net = [int(self.day.delivers[member, asset]), int(self.day.is_paid[member, asset])]
+            extra = int(net[0] * net[1] <= 0)
+            sale = [max(amount, 0) + extra for amount in net]
+            purchase = [max(-amount, 0) + extra for amount in net]
+            if all(sale):
+                yield self.accounts[member], self.house, asset, *sale
+            if all(purchase):
+                yield self.house, self.accounts[member], asset, *purchase
 
     def wait_for_the_date(self) -> None:
         time.sleep(max(0, self.date - in_seconds(0)) / 1000)
 
-    def funds(self) -> dict[tuple[int, int], int]:
-        """The net needs and a twentieth of the rest. The house has 0.1% of the day's value."""
-        funds = {at: self.net[at] + (peak - self.net[at]) // 20 for at, peak in self.peak.items()}
-        return funds | {(self.house, t.CASH): self.gross // 1_000}
-
     def share_settled(self, but_for: int | None = None) -> float:
-        def worth(nets: list[t.Obligation]) -> float:
-            others = (net for net in nets if net.low.member != but_for)
-            return sum(max(abs(it.quantity) * self.price[it.asset], abs(it.cash)) for it in others)
-
-        return 1 - worth(self.desk.owed()) / worth(self.nets)
+        """A net is worth the larger of its two legs."""
+        day = self.day
+        worth = np.maximum(abs(day.delivers) * day.price, abs(day.is_paid)).sum(axis=1)
+        others = (net for net in self.desk.owed() if net.low.member != but_for)
+        left = sum(max(abs(net.quantity) * day.price[net.asset], abs(net.cash)) for net in others)
+        return 1 - left / sum(own for member, own in enumerate(worth) if member != but_for)
 
     def holdings(self) -> Counter:
         read = {account: self.desk.holdings(account) for account in [*self.accounts, self.house]}
@@ -117,15 +112,25 @@ def by_asset(amounts: dict[tuple[int, int], int]) -> Counter:
     return +sums
 
 
-def test_with_exactly_the_nets_all_settles_once_though_settlers_compete_and_are_killed(desk, day):
-    desk.fund(day.net)
-    day.book()
-    nets = {(it.low.account, it.asset): (it.quantity, it.cash, it.trades) for it in day.nets}
-    assert len(nets) == len(day.nets)
+def test_with_exactly_the_nets_all_settles_once_though_settlers_compete_and_are_killed(
+    desk, full_size
+):
+    day = TradingDay() if full_size else TradingDay(10_000, 60, 40)
+    clearing = Clearing(desk, day)
+    clearing.fund(day.needs)
+    if full_size:
+        clearing.fund_the_house()
+    clearing.book(one_by_one=True)
+    listed = desk.owed()
+    nets = {(it.low.member, it.asset): (it.quantity, it.cash, it.trades) for it in listed}
+    assert len(nets) == len(listed) == np.count_nonzero(day.trades)
+    assert all(
+        net == (day.delivers[at], day.is_paid[at], day.trades[at]) for at, net in nets.items()
+    )
     with contextlib.closing(readers.Postgres()) as postgres:
         books = postgres.create()
         desk.run(f"export --once --member 9 --postgres {books}")
-        own = [(asset, *net) for (at, asset), net in sorted(nets.items()) if at == day.accounts[9]]
+        own = [(asset, *net) for (member, asset), net in sorted(nets.items()) if member == 9]
         signed = "CASE from_account WHEN low_account THEN 1 ELSE -1 END * booked"
         for sql in [
             "SELECT asset, quantity, cash, trades FROM obligations ORDER BY 1",
@@ -135,50 +140,76 @@ def test_with_exactly_the_nets_all_settles_once_though_settlers_compete_and_are_
         ]:
             assert readers.ask(books, sql).split() == ["|".join(map(str, net)) for net in own]
 
-    day.wait_for_the_date()
+    clearing.wait_for_the_date()
     with desk.settler("rival", validator=1), desk.settler():
         eventually(lambda: desk.legs_sent() + desk.legs_sent("rival"))
     with desk.settler("rival", validator=1), desk.settler():
         eventually(lambda: not desk.client.obligations())
-    assert day.holdings() == day.gains
+    assert clearing.holdings() == clearing.by_account(day.gains) | (
+        {(clearing.house, t.CASH): day.cash.sum() // 1_000} if full_size else {}
+    )
 
 
-def test_on_a_day_of_scarce_funds_nearly_all_settles_in_few_legs(desk, day, full_size):
-    # One fail weighs more in a small day. These are what a model of the planner makes of that one.
-    least_share, most_legs = (0.98, 1.5) if full_size else (0.96, 2.0)
-    full = day.funds()
-    short = [at for at in day.net if day.dice.random() < 0.05]
-    morning = full | {at: int(day.net[at] * day.dice.random()) for at in short}
-    afternoon = {at: full[at] - morning[at] for at in short if day.dice.random() < 0.5}
-    desk.fund(morning)
-    day.book()
-    day.wait_for_the_date()
+def test_on_a_day_of_scarce_funds_nearly_all_settles_in_few_legs(desk, full_size):
+    day = TradingDay()
+    nets = np.count_nonzero(day.trades)
+    assert nets == 140_003, "this NumPy draws another day"
+    clearing = Clearing(desk, day)
+    morning, afternoon = day.scarce_funds()
+    clearing.fund(morning)
+    clearing.fund_the_house()
+    clearing.book(one_by_one=full_size)
+    clearing.wait_for_the_date()
     with desk.settler():
-        day.wait_until_the_settler_rests()
-        desk.fund(afternoon)
-        day.wait_until_the_settler_rests()
-        eventually(lambda: day.share_settled() >= least_share)
-    legs = desk.legs_sent() / len(day.nets)
-    print(f"{day.share_settled():.2%} of {len(day.nets)} nets' value, in {legs:.2f} legs each")
-    assert legs <= most_legs
-    assert by_asset(day.holdings()) == by_asset(morning) + by_asset(afternoon)
+        clearing.wait_until_the_settler_rests()
+        clearing.fund(afternoon)
+        clearing.wait_until_the_settler_rests()
+        eventually(lambda: clearing.share_settled() >= 0.98)
+    legs = desk.legs_sent() / nets
+    print(f"{clearing.share_settled():.2%} of the nets' value, in {legs:.2f} legs each")
+    assert legs <= 1.5
+    assert by_asset(clearing.holdings()) == clearing.given
 
 
-def test_the_others_settle_while_the_largest_payer_is_suspended(desk, day):
-    # It is one of the busiest members, and the house cannot pass on what that does not deliver. So
-    # no plan gets 89% of the small day. A model of the planner gets 69% to 78%, by chance.
-    least_share = 0.69
-    payer = max(range(len(day.accounts)), key=lambda it: day.net[day.accounts[it], t.CASH])
-    desk.fund(day.funds())
-    day.book()
+def test_the_others_settle_while_the_largest_payer_is_suspended(desk, full_size):
+    day = TradingDay()
+    clearing = Clearing(desk, day)
+    payer = int(day.needs[:, t.CASH].argmax())
+    clearing.fund(day.funds())
+    clearing.fund_the_house()
+    clearing.book(one_by_one=full_size)
     desk.run(f"govern suspend member-{payer}")
-    day.wait_for_the_date()
+    clearing.wait_for_the_date()
     with desk.settler():
-        day.wait_until_the_settler_rests()
-        print(f"{day.share_settled(but_for=payer):.2%} of the others' value")
-        eventually(lambda: day.share_settled(but_for=payer) >= least_share)
-    assert by_asset(day.holdings()) == by_asset(day.funds())
-    assert "counterparty is suspended" in desk.run(f"obligations {HOUSE} --due --limit 2000")
+        clearing.wait_until_the_settler_rests()
+        print(f"{clearing.share_settled(but_for=payer):.2%} of the others' value")
+        eventually(lambda: clearing.share_settled(but_for=payer) >= 0.96)
+    assert by_asset(clearing.holdings()) == clearing.given
+    assert "counterparty is suspended" in desk.run(f"obligations {HOUSE} --due --limit 20000")
+
+
+def test_a_settler_whose_envelope_came_to_nothing_in_an_outage_goes_on_at_once(tmp_path):
+    with open_desk(tmp_path, "--no-settler", "--delays", "continents") as desk:
+
+        def book() -> t.Book:
+            trade = t.Book(100, 101, 101, 1, t.CASH, 1, in_seconds(6))
+            desk.send([trade], VENUE)
+            return trade
+
+        with desk.settler("one") as one, desk.settler("other", validator=1) as other:
+            book()
+            # Both settlers learn of it about now, and their envelopes travel for about a second.
+            eventually(lambda: desk.owed(due=True))
+            for pause, order in [(0.4, signal.SIGSTOP), (15, signal.SIGCONT)]:
+                time.sleep(pause)
+                for pid in desk.network.pids:
+                    os.kill(pid, order)
+            eventually(lambda: desk.legs_settled("one") + desk.legs_settled("other"))
+            (one if desk.legs_settled("one") else other).kill()
+
+            second = book()
+            settled = desk.client.obligation_end(second.net, 1).proof.checkpoint.time
+        assert settled < second.settle_at + 5_000
 
 
 def test_the_house_pays_no_gain_to_a_member_that_leaves_its_loss_unfunded(desk):

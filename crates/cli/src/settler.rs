@@ -25,7 +25,7 @@ use crate::{
   tallyrun upkeep appoint --member birch --venue house-settler --settles --key birch.key
   tallyrun settler --key house-settler.key")]
 pub(crate) struct Args {
-    /// How many envelopes of up to 950 legs it has on their way at once
+    /// The most envelopes that it has on their way. It has fewer while results come late
     #[arg(long, default_value_t = Settler::DEFAULT_ENVELOPES as u16, value_name = "N")]
     #[arg(value_parser = clap::value_parser!(u16).range(1..))]
     envelopes: u16,

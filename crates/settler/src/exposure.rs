@@ -8,7 +8,7 @@
 //! balance. A set may move value only towards that creditor, and no more than that sum. The planner treats it as
 //! one more balance that must not fall short.
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use tallyrun_protocol::{AssetId, Obligation, PartyId, Timestamp};
 
 /// A net is lopsided if one of its legs is worth this share less than the other, or more.
@@ -41,29 +41,19 @@ pub(crate) struct Prices(HashMap<Market, f64>);
 impl Prices {
     /// A price stays as it was first found, since the nets that are left in the end are the odd ones.
     pub(crate) fn learn<'a>(&mut self, nets: impl Iterator<Item = &'a Obligation>) {
-        let mut markets = HashSet::default();
-        let mut votes = HashMap::<(Market, PartyId), HashMap<PartyId, f64>>::default();
+        let mut markets = HashMap::<Market, Vec<Vote>>::default();
         for net in nets {
-            markets.insert(market_of(net));
+            let votes = markets.entry(market_of(net)).or_default();
             if is_an_exchange(net) && !self.0.contains_key(&market_of(net)) {
-                let (price, [low, high]) = (net.cash as f64 / net.quantity as f64, net.sides());
-                for (own, other) in [(low, high), (high, low)] {
-                    votes
-                        .entry((market_of(net), own.member))
-                        .or_default()
-                        .insert(other.member, price);
-                }
+                let price = net.cash as f64 / net.quantity as f64;
+                votes.push(Vote { about: net.low.member, of: net.high.member, price });
+                votes.push(Vote { about: net.high.member, of: net.low.member, price });
             }
         }
-        self.0.retain(|market, _| markets.contains(market));
-        let mut polls =
-            Vec::from_iter(votes.into_iter().filter(|(_, votes)| votes.len() >= LEAST_VOTES));
-        polls.sort_by_key(|(_, votes)| votes.len());
-        for ((market, _), votes) in polls {
-            let mut prices = Vec::from_iter(votes.into_values());
-            prices.sort_unstable_by(f64::total_cmp);
-            self.0.insert(market, prices[prices.len() / 2]);
-        }
+        self.0.retain(|market, _| markets.contains_key(market));
+        let found =
+            markets.into_iter().filter_map(|(market, votes)| Some((market, median(votes)?)));
+        self.0.extend(found);
     }
 
     /// What the net gives `low`, which is 0 if it is fair. Nothing, for an exchange without a price.
@@ -79,6 +69,21 @@ impl Prices {
     pub(crate) fn is_fair(&self, net: &Obligation) -> bool {
         self.value(net) == Some(0)
     }
+}
+
+struct Vote {
+    about: PartyId,
+    of: PartyId,
+    price: f64,
+}
+
+fn median(mut votes: Vec<Vote>) -> Option<f64> {
+    votes.sort_unstable_by_key(|vote| (vote.about, vote.of));
+    votes.dedup_by_key(|vote| (vote.about, vote.of));
+    let polls = votes.chunk_by_mut(|one, next| one.about == next.about);
+    let poll = polls.max_by_key(|poll| poll.len()).filter(|poll| poll.len() >= LEAST_VOTES)?;
+    poll.sort_unstable_by(|one, other| one.price.total_cmp(&other.price));
+    Some(poll[poll.len() / 2].price)
 }
 
 /// All values are what the lower member of the pair gains.

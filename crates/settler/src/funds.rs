@@ -3,6 +3,7 @@
 use foldhash::HashMap;
 use tallyrun_protocol::{AccountId, Amounts, AssetId, Obligation};
 
+use crate::claims::Claims;
 use crate::exposure::{Exposures, Pair, pair_of};
 use crate::view::View;
 
@@ -16,11 +17,10 @@ pub(crate) enum Position {
 pub(crate) struct Funds<'a> {
     view: &'a View,
     exposures: Exposures,
+    underway: &'a Claims,
     places: HashMap<Position, usize>,
     pub positions: Vec<Position>,
-    /// What each has if all that is planned settles.
-    pub planned: Vec<i128>,
-    /// What each has at least, whichever of the planned envelopes settle.
+    /// What each has at least, whichever of the other envelopes settle.
     pub sure: Vec<i128>,
 }
 
@@ -47,24 +47,17 @@ pub(crate) fn is_a_net_of_two(obligation: &Obligation) -> bool {
 }
 
 impl<'a> Funds<'a> {
-    pub(crate) fn new(view: &'a View, exposures: Exposures) -> Self {
+    pub(crate) fn new(view: &'a View, exposures: Exposures, underway: &'a Claims) -> Self {
         let places = HashMap::default();
-        Self {
-            view,
-            exposures,
-            places,
-            positions: Vec::new(),
-            planned: Vec::new(),
-            sure: Vec::new(),
-        }
+        Self { view, exposures, underway, places, positions: Vec::new(), sure: Vec::new() }
     }
 
     /// Nothing if an account is frozen, or if a liar has made the obligation up.
     pub(crate) fn leg(&mut self, obligation: &'a Obligation) -> Option<Leg<'a>> {
         let &Obligation { low, high, asset, currency, quantity, cash, .. } = obligation;
         let largest = quantity.unsigned_abs().max(cash.unsigned_abs());
-        if self.view.account(low.account)?.frozen
-            || self.view.account(high.account)?.frozen
+        if !self.view.accounts.is_open(low.account)
+            || !self.view.accounts.is_open(high.account)
             || largest >> 112 > 0
         {
             return None;
@@ -99,15 +92,12 @@ impl<'a> Funds<'a> {
     fn place(&mut self, position: Position) -> usize {
         *self.places.entry(position).or_insert_with(|| {
             let funds = match position {
-                Position::Balance(id, asset) => {
-                    self.view.account(id).map_or(0, |account| account.available(asset)).into()
-                }
+                Position::Balance(id, asset) => self.view.accounts.available(id, asset).into(),
                 Position::Exposure(pair, true) => -self.exposures.total(pair),
                 Position::Exposure(pair, false) => self.exposures.total(pair),
             };
             self.positions.push(position);
-            self.planned.push(funds.max(0));
-            self.sure.push(funds.max(0));
+            self.sure.push((funds - self.underway.on(position)).max(0));
             self.positions.len() - 1
         })
     }

@@ -1,24 +1,46 @@
 //! One pass over all that is due, a round of envelopes at a time.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::hash::BuildHasher;
 
-use foldhash::{HashMap, HashSet, quality::RandomState};
-use tallyrun_protocol::{AccountId, Digest, Obligation, SettlementLeg, SettlementSet};
+use foldhash::{HashMap, HashMapExt, HashSet, quality::RandomState};
+use tallyrun_protocol::{
+    AccountId, Digest, Entry, Height, Obligation, SettlementLeg, SettlementSet, Transaction,
+};
 use tokio::time::Instant;
 
+use crate::claims::{Claim, Claims};
 use crate::exposure::{Exposures, pair_of};
-use crate::funds::{Funds, Leg, Position, is_a_net_of_two};
+use crate::funds::{Funds, Position, is_a_net_of_two};
+use crate::rationing::Rationing;
 use crate::setbacks::{Setbacks, Way};
-use crate::trim::{alone, trim};
+use crate::trim::{Choice, trim};
 use crate::view::View;
 
-/// The legs of one envelope, which leaves it work for [the most keys](crate::Settler::MAX_KEYS).
-const GROUP: usize = 950;
+/// The usual legs of one envelope. A block takes little of its heaviest lanes unless the others have as much, so
+/// a few large envelopes can hold up their lanes for a second.
+const SMALL_GROUP: usize = 240;
+/// The most, which leaves an envelope work for [the most keys](crate::Settler::MAX_KEYS).
+const LARGE_GROUP: usize = 950;
 
-/// The sets of one envelope, which run in this order.
-pub(crate) type Parcel = Vec<Set>;
+/// Shares are rough, and a hundredth that is left out for that reason is too small a part to follow by itself.
+const LEEWAY: f64 = 1.02;
+
+/// What goes into one envelope.
+pub(crate) struct Parcel {
+    /// They run in this order.
+    pub sets: Vec<Set>,
+    pub claims: Vec<Claim>,
+    /// The last block that the settler had seen.
+    pub planned_at: Height,
+}
+
+impl Parcel {
+    pub(crate) fn entries(&self) -> Vec<Entry> {
+        self.sets.iter().map(|set| Entry::new(Transaction::Settle(set.terms()))).collect()
+    }
+}
 
 pub(crate) struct Set {
     /// Each as it was planned with, and its part. 0 is all of it.
@@ -39,77 +61,101 @@ impl Set {
 
 pub(crate) struct Pass {
     /// Each becomes one envelope.
-    groups: VecDeque<Vec<Digest>>,
+    groups: VecDeque<Vec<Candidate>>,
     /// The nets that count towards exposures.
     unfair: Vec<Digest>,
+    /// Whether some net is to get less than all.
+    pub holds_back: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Candidate {
+    id: Digest,
+    /// The most that it is to get. From 1 on that is all.
+    share: f64,
+}
+
+/// How a pass goes about it.
+#[derive(Clone, Copy)]
+pub(crate) struct Tactic {
+    group: usize,
+    /// A ring is most often in one security, so as a rule those stay together. Otherwise pairs of members do,
+    /// whose debts in different securities offset. The order is new each time.
+    by_pairs: bool,
+    pub rations: bool,
+}
+
+impl Tactic {
+    /// Large groups are for what the last pass has hardly lessened.
+    pub(crate) fn of_pass(number: usize, due_before: usize, due: usize) -> Self {
+        let is_stuck = (due_before - due_before / 20..=2 * due_before).contains(&due);
+        Self {
+            group: if is_stuck { LARGE_GROUP } else { SMALL_GROUP },
+            by_pairs: is_stuck && number.is_multiple_of(3),
+            rations: true,
+        }
+    }
 }
 
 impl Pass {
-    /// A ring is most often in one security, so those stay together. Every third pass goes by pairs of members
-    /// instead, whose debts in different securities offset. The order is new each time.
-    pub(crate) fn new(
+    pub(crate) fn new<'a>(
         view: &mut View,
-        number: usize,
+        tactic: Tactic,
+        underway: impl Iterator<Item = &'a Parcel>,
         may_settle: impl Fn(&Obligation) -> bool,
     ) -> Self {
         // A member's losses may fall due a block after its gains.
         let is_ready = |obligation: &&Obligation| {
             obligation.trade.is_some() || obligation.settle_at <= view.complete
         };
-        let ready = Vec::from_iter(view.due.values().map(|due| &due.obligation).filter(is_ready));
+        let mut ready =
+            Vec::from_iter(view.due.values().map(|due| &due.obligation).filter(is_ready));
         let nets = ready.iter().copied().filter(|&obligation| is_a_net_of_two(obligation));
         view.prices.learn(nets.clone());
-        let unfair = nets.filter(|net| !view.prices.is_fair(net)).map(|net| net.id).collect();
+        let unfair = Vec::from_iter(nets.filter(|net| !view.prices.is_fair(net)).map(|net| net.id));
 
-        let shuffle = RandomState::default();
-        let family = |obligation: &Obligation| match number % 3 {
-            0 => shuffle.hash_one(pair_of(obligation)),
-            _ => shuffle.hash_one(obligation.asset),
-        };
-        let own = ready.into_iter().filter(|&obligation| may_settle(obligation));
-        let mut order = Vec::from_iter(own.map(|obligation| {
-            (family(obligation), shuffle.hash_one(obligation.id), obligation.id)
-        }));
-        order.sort_unstable();
-        let mut groups = VecDeque::<Vec<Digest>>::new();
-        for kin in
-            order.chunk_by(|one, next| one.0 == next.0).flat_map(|family| family.chunks(GROUP))
-        {
-            let ids = kin.iter().map(|&(.., id)| id);
-            match groups.back_mut().filter(|last| last.len() + kin.len() <= GROUP) {
-                Some(last) => last.extend(ids),
-                None => groups.push_back(ids.collect()),
-            }
-        }
-        Self { groups, unfair }
+        ready.retain(|&obligation| may_settle(obligation));
+        let shares =
+            if tactic.rations { ration(&ready, &unfair, view) } else { vec![1.0; ready.len()] };
+        let holds_back = shares.iter().any(|&share| share < 1.0);
+        let sent = underway.flat_map(|parcel| &parcel.sets).flat_map(|set| &set.legs);
+        let sent = HashSet::from_iter(sent.map(|(obligation, _)| obligation.id));
+        let chosen = ready.into_iter().zip(shares);
+        let chosen =
+            chosen.filter(|&(obligation, share)| share > 0.0 && !sent.contains(&obligation.id));
+        Self { groups: group(chosen, tactic), unfair, holds_back }
     }
 
     pub(crate) fn is_over(&self) -> bool {
         self.groups.is_empty()
     }
 
-    pub(crate) fn accounts_to_read(&self, view: &View, envelopes: usize) -> HashSet<AccountId> {
-        let next = self.groups.iter().take(envelopes).flat_map(|group| still_due(group, view));
-        let accounts = next.flat_map(Obligation::sides).map(|side| side.account);
-        accounts.filter(|&account| !view.knows_account(account)).collect()
+    /// The obligations of the next round.
+    pub(crate) fn next<'a>(
+        &self,
+        envelopes: usize,
+        view: &'a View,
+    ) -> impl Iterator<Item = &'a Obligation> {
+        let candidates = self.groups.iter().take(envelopes).flatten();
+        candidates.filter_map(|candidate| Some(&view.due.get(&candidate.id)?.obligation))
     }
 
-    /// Envelopes may commit in any order, so a round ends before one that needs what another brings in.
+    /// Envelopes may commit in any order, so none counts on what another brings in.
     pub(crate) fn round(
         &mut self,
         view: &View,
         setbacks: &Setbacks,
+        underway: &Claims,
         envelopes: usize,
     ) -> Vec<Parcel> {
-        let mut funds =
-            Funds::new(view, Exposures::of(still_due(&self.unfair, view), &view.prices));
+        let exposures = Exposures::of(still_due(&self.unfair, view), &view.prices);
+        let mut funds = Funds::new(view, exposures, underway);
         let mut parcels = Vec::new();
-        for _ in 0..envelopes {
-            let Some(group) = self.groups.front() else { break };
-            let sets = plan(still_due(group, view), &mut funds, setbacks);
-            let Some(parcel) = reserve(sets, &mut funds) else { break };
-            parcels.extend((!parcel.is_empty()).then_some(parcel));
-            self.groups.pop_front();
+        for group in self.groups.drain(..envelopes.min(self.groups.len())) {
+            let sets = plan(&group, view, &mut funds, setbacks);
+            if !sets.is_empty() {
+                parcels.push(reserve(sets, &mut funds, view.height));
+            }
         }
         parcels
     }
@@ -119,73 +165,138 @@ fn still_due<'a>(ids: &[Digest], view: &'a View) -> impl Iterator<Item = &'a Obl
     ids.iter().filter_map(|id| Some(&view.due.get(id)?.obligation))
 }
 
-/// One set, then one for each security of what that leaves out, and then each of the rest that can settle alone.
+/// Each one's share. A trade's own obligation is never held back, since its members wait for that one.
+fn ration(ready: &[&Obligation], unfair: &[Digest], view: &View) -> Vec<f64> {
+    let no_claims = Claims::default();
+    let exposures = Exposures::of(still_due(unfair, view), &view.prices);
+    let mut funds = Funds::new(view, exposures, &no_claims);
+    let mut rationing = Rationing::default();
+    let mut shares = vec![1.0; ready.len()];
+    let mut rationed = Vec::new();
+    for (net, share) in ready.iter().zip(&mut shares).filter(|(net, _)| net.trade.is_none()) {
+        if let Some(leg) = funds.leg(net) {
+            let waited =
+                net.due_since.map_or(0, |since| view.time.day().saturating_sub(since.day()));
+            rationing.add(&leg, waited);
+            rationed.push(share);
+        }
+    }
+    for (share, found) in rationed.into_iter().zip(rationing.shares(&funds.sure)) {
+        *share = found * LEEWAY;
+    }
+    shares
+}
+
+fn group<'a>(
+    chosen: impl Iterator<Item = (&'a Obligation, f64)>,
+    tactic: Tactic,
+) -> VecDeque<Vec<Candidate>> {
+    let shuffle = RandomState::default();
+    let mut order = Vec::from_iter(chosen.map(|(obligation, share)| {
+        let family = if tactic.by_pairs {
+            shuffle.hash_one(pair_of(obligation))
+        } else {
+            shuffle.hash_one(obligation.asset)
+        };
+        (family, shuffle.hash_one(obligation.id), Candidate { id: obligation.id, share })
+    }));
+    order.sort_unstable_by_key(|&(family, lot, _)| (family, lot));
+    let mut groups = VecDeque::<Vec<Candidate>>::new();
+    for kin in
+        order.chunk_by(|one, next| one.0 == next.0).flat_map(|family| family.chunks(tactic.group))
+    {
+        let candidates = kin.iter().map(|&(.., candidate)| candidate);
+        match groups.back_mut().filter(|last| last.len() + kin.len() <= tactic.group) {
+            Some(last) => last.extend(candidates),
+            None => groups.push_back(candidates.collect()),
+        }
+    }
+    groups
+}
+
+/// One set, and then each of those that are kept out of sets.
 fn plan<'a>(
-    group: impl Iterator<Item = &'a Obligation>,
+    group: &[Candidate],
+    view: &'a View,
     funds: &mut Funds<'a>,
     setbacks: &Setbacks,
-) -> Vec<Vec<(Leg<'a>, u128)>> {
-    let (mut together, mut rest, now) = (Vec::new(), Vec::new(), Instant::now());
-    for obligation in group {
-        match setbacks.way(obligation, now) {
-            Way::InASet => together.extend(funds.leg(obligation)),
-            Way::Alone => rest.extend(funds.leg(obligation)),
+) -> Vec<Vec<Choice<'a>>> {
+    let now = Instant::now();
+    let mut together = Vec::new();
+    let mut apart = Vec::new();
+    for &Candidate { id, share } in group {
+        let Some(leg) = view.due.get(&id).and_then(|due| funds.leg(&due.obligation)) else {
+            continue;
+        };
+        let most = if share < 1.0 { (leg.size as f64 * share).round() as u128 } else { leg.size };
+        let choice = Choice { ration: leg.allowed_part(most), part: 0, leg };
+        match setbacks.way(choice.leg.obligation, now) {
+            Way::InASet => together.push(choice),
+            Way::Alone => apart.push(choice),
             Way::NotYet => {}
         }
     }
-    // The latest day's and then the smallest are the first to be cut.
-    together.sort_by_key(|leg| {
-        (leg.obligation.settle_at.day(), Reverse(leg.obligation.cash.unsigned_abs()))
-    });
-    let mut sets = Vec::new();
-    let mut form_set = |legs: Vec<Leg<'a>>| {
-        let parts = trim(&legs, &mut funds.planned);
-        let (set, cut): (Vec<_>, Vec<_>) =
-            legs.into_iter().zip(parts).partition(|&(_, part)| part > 0);
-        sets.extend((!set.is_empty()).then_some(set));
-        cut.into_iter().map(|(leg, _)| leg)
+    fill(&mut together, &mut funds.sure);
+    apart.iter_mut().for_each(|choice| choice.take_alone(&mut funds.sure));
+    let sets = [together].into_iter().chain(apart.into_iter().map(|choice| vec![choice]));
+    let chosen = |mut set: Vec<Choice<'a>>| {
+        set.retain(|choice| choice.part > 0);
+        (!set.is_empty()).then_some(set)
     };
-    // Where cash is short, cuts spread through it until little is left. One security's legs need less of it.
-    let mut by_asset = BTreeMap::<_, Vec<_>>::new();
-    for leg in form_set(together) {
-        by_asset.entry(leg.obligation.asset).or_default().push(leg);
-    }
-    let cut = Vec::from_iter(by_asset.into_values().flat_map(form_set));
-    for leg in cut.into_iter().chain(rest) {
-        let part = alone(&leg, &mut funds.planned);
-        sets.extend((part > 0).then(|| vec![(leg, part)]));
-    }
-    sets
+    sets.filter_map(chosen).collect()
 }
 
-/// Sets aside the most that the envelope needs of each position at any point, if that is surely there.
-fn reserve(sets: Vec<Vec<(Leg<'_>, u128)>>, funds: &mut Funds<'_>) -> Option<Parcel> {
-    let mut so_far = HashMap::<usize, i128>::default();
-    let mut needs = HashMap::<usize, i128>::default();
-    let mut parcel = Vec::new();
-    for set in sets {
-        let mut gains = HashMap::<usize, i128>::default();
-        for flow in set.iter().flat_map(|(leg, part)| leg.moves(*part)) {
+/// Where cash is short, cuts spread through a large set until little is left. So it first gets what each leg can
+/// have alone, then what each security can, and last what takes several.
+fn fill(set: &mut [Choice<'_>], funds: &mut [i128]) {
+    // The latest day's and then the smallest are the last to be served, and the first to be cut.
+    let rank = |choice: &Choice<'_>| {
+        let Obligation { settle_at, cash, .. } = choice.leg.obligation;
+        (settle_at.day(), Reverse(cash.unsigned_abs()))
+    };
+    let asset = |choice: &Choice<'_>| choice.leg.obligation.asset;
+    set.sort_by_cached_key(rank);
+    set.iter_mut().for_each(|choice| choice.take_alone(funds));
+    set.sort_by_cached_key(asset);
+    set.chunk_by_mut(|one, next| asset(one) == asset(next)).for_each(|kin| trim(kin, funds));
+    set.sort_by_cached_key(rank);
+    trim(set, funds);
+}
+
+/// Takes the envelope's gains out of the funds again, and sets aside the most that it needs at any point.
+fn reserve(planned: Vec<Vec<Choice<'_>>>, funds: &mut Funds<'_>, planned_at: Height) -> Parcel {
+    #[derive(Default)]
+    struct Course {
+        gain: i128,
+        need: i128,
+    }
+    let mut courses = HashMap::<usize, Course>::default();
+    let mut sets = Vec::new();
+    for set in planned {
+        let mut gains = HashMap::<usize, i128>::with_capacity(2 * set.len());
+        for flow in set.iter().flat_map(|choice| choice.leg.moves(choice.part)) {
             *gains.entry(flow.from).or_default() -= flow.amount as i128;
             *gains.entry(flow.to).or_default() += flow.amount as i128;
         }
+        courses.reserve(gains.len());
         let mut payers = HashSet::default();
         for (place, gain) in gains {
-            let (sum, need) = (so_far.entry(place).or_default(), needs.entry(place).or_default());
-            *sum += gain;
-            *need = (*need).max(-*sum);
+            let course = courses.entry(place).or_default();
+            course.gain += gain;
+            course.need = course.need.max(-course.gain);
             if let (Position::Balance(account, _), ..0) = (funds.positions[place], gain) {
                 payers.insert(account);
             }
         }
-        let leg = |(leg, part): (Leg<'_>, u128)| {
+        let leg = |Choice { leg, part, .. }: Choice<'_>| {
             (*leg.obligation, if part == leg.size { 0 } else { part as u64 })
         };
-        parcel.push(Set { legs: set.into_iter().map(leg).collect(), payers });
+        sets.push(Set { legs: set.into_iter().map(leg).collect(), payers });
     }
-    if needs.iter().any(|(&place, &need)| funds.sure[place] < need) {
-        return None;
+    let mut claims = Vec::new();
+    for (place, Course { gain, need }) in courses {
+        funds.sure[place] -= gain + need;
+        claims.extend((need > 0).then(|| (funds.positions[place], need)));
     }
-    needs.into_iter().for_each(|(place, need)| funds.sure[place] -= need);
-    Some(parcel)
+    Parcel { sets, claims, planned_at }
 }

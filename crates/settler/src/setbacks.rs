@@ -6,46 +6,56 @@
 use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
-use tallyrun_protocol::{AccountId, Digest, Obligation, Outcome, PartyId, PublicKey, Transaction};
+use tallyrun_protocol::{
+    AccountId, Digest, Height, Obligation, Outcome, PartyId, PublicKey, Transaction,
+};
 use tokio::time::Instant;
 
 use crate::{authority::Authority, pass::Set};
 
 /// A penalty begins at a second, and doubles with each refusal up to this. It is forgotten as long after its end.
 const LONGEST_PENALTY: Duration = Duration::from_secs(256);
-/// While no set is on its way nobody clears the activity, so it is bounded.
+/// An envelope can be underway for a minute, so what is kept of that time is bounded.
 const MAX_ACTIVITY: usize = 100_000;
 
-/// What others have done while a round was on its way.
+/// What others have done since the oldest envelope that is underway was planned, each with its latest height.
 #[derive(Default)]
-pub(crate) struct Activity {
-    moved: HashSet<AccountId>,
-    frozen: HashSet<AccountId>,
-    marked: HashSet<(Digest, PartyId)>,
-    /// With the payer of each `settle`.
-    settled: HashSet<(Digest, PublicKey)>,
+pub(crate) struct Activity(HashMap<Deed, Height>);
+
+#[derive(PartialEq, Eq, Hash)]
+enum Deed {
+    Spent(AccountId),
+    Froze(AccountId),
+    Marked(Digest, PartyId),
+    /// With the payer of the `settle`.
+    Settled(Digest, PublicKey),
 }
 
 impl Activity {
-    pub(crate) fn clear(&mut self) {
-        *self = Self::default();
+    pub(crate) fn forget_until(&mut self, height: Height) {
+        self.0.retain(|_, done| *done > height);
+        self.0.shrink_to(2 * self.0.len());
     }
 
-    pub(crate) fn note_movement(&mut self, account: AccountId) {
-        self.moved.insert(account);
+    pub(crate) fn note_spending(&mut self, height: Height, account: AccountId) {
+        self.0.insert(Deed::Spent(account), height);
     }
 
-    pub(crate) fn note(&mut self, transaction: &Transaction, signers: &[PublicKey]) {
-        if self.frozen.len() + self.marked.len() + self.settled.len() > MAX_ACTIVITY {
+    pub(crate) fn note(
+        &mut self,
+        height: Height,
+        transaction: &Transaction,
+        signers: &[PublicKey],
+    ) {
+        if self.0.len() > MAX_ACTIVITY {
             return;
         }
+        let mut note = |deed| _ = self.0.insert(deed, height);
         match transaction {
-            Transaction::Freeze { account } => _ = self.frozen.insert(*account),
-            Transaction::Waive(waiver) => {
-                _ = self.marked.insert((waiver.obligation, waiver.member))
-            }
+            Transaction::Freeze { account } => note(Deed::Froze(*account)),
+            Transaction::Waive(waiver) => note(Deed::Marked(waiver.obligation, waiver.member)),
             Transaction::Settle(set) => {
-                self.settled.extend(set.legs.iter().map(|leg| (leg.obligation, signers[0])))
+                set.legs.iter().for_each(|leg| note(Deed::Settled(leg.obligation, signers[0])));
             }
             _ => {}
         }
@@ -55,9 +65,11 @@ impl Activity {
     pub(crate) fn culprits(
         &self,
         set: &Set,
+        planned_at: Height,
         outcome: Outcome,
         authority: &Authority,
     ) -> HashSet<PartyId> {
+        let was_done = |deed| self.0.get(&deed).is_some_and(|&height| height > planned_at);
         let lacks_funds =
             matches!(outcome, Outcome::InsufficientCash | Outcome::InsufficientSecurities);
         let mut culprits = HashSet::default();
@@ -66,16 +78,16 @@ impl Activity {
                 authority
                     .other_keys(member)
                     .iter()
-                    .any(|&key| self.settled.contains(&(obligation.id, key)))
+                    .any(|&key| was_done(Deed::Settled(obligation.id, key)))
             };
             // A rival that acts for both is no member's fault.
             let by_a_rival = obligation.sides().iter().all(|side| has_settled(side.member));
             for side in obligation.sides() {
-                let has_meddled = self.frozen.contains(&side.account)
-                    || self.marked.contains(&(obligation.id, side.member))
+                let has_meddled = was_done(Deed::Froze(side.account))
+                    || was_done(Deed::Marked(obligation.id, side.member))
                     || has_settled(side.member) && !by_a_rival;
                 let has_spent =
-                    self.moved.contains(&side.account) && set.payers.contains(&side.account);
+                    was_done(Deed::Spent(side.account)) && set.payers.contains(&side.account);
                 culprits.extend(
                     if lacks_funds { has_spent } else { has_meddled }.then_some(side.member),
                 );

@@ -1,6 +1,6 @@
 //! The planner against a few lines that stand for the ledger. `tests/test_clearing_day.py` runs the whole on validators.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rand::{RngExt, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
@@ -9,7 +9,8 @@ use tokio::time::Instant;
 
 use crate::{
     authority::Authority,
-    pass::{Pass, Set},
+    claims::Claims,
+    pass::{Pass, Set, Tactic},
     setbacks::{Activity, Setbacks, Way},
     view::View,
 };
@@ -70,7 +71,8 @@ impl Day {
     fn show(&mut self) {
         self.view.due.clear();
         self.due.values().for_each(|&obligation| self.view.hear_of(obligation));
-        for id in 0..=HOUSE {
+        let sides = self.due.values().flat_map(Obligation::sides);
+        for AccountId(id) in BTreeSet::from_iter(sides.map(|side| side.account)) {
             let own = self.balances.range((id, 0)..(id + 1, 0));
             let holdings = own.map(|(&(_, asset), &amount)| Holding {
                 asset: AssetId(asset),
@@ -82,7 +84,7 @@ impl Day {
                 holdings: holdings.collect(),
                 held: Vec::new(),
             };
-            self.view.note_account(AccountId(id), Height(0), Some(account));
+            self.view.accounts.note(AccountId(id), Height(0), Some(&account));
         }
     }
 
@@ -103,16 +105,27 @@ impl Day {
         assert!(self.balances.values().all(|&amount| amount >= 0));
     }
 
-    /// Each round's envelopes commit in a random order.
+    /// The envelopes that are underway commit in a random order, and more are planned after each.
     fn settle(&mut self) {
+        let mut due_before = 0;
         for number in 1..=6 {
             self.show();
             let is_free = |obligation: &Obligation| obligation.low.mark != Mark::Stopped;
-            let mut pass = Pass::new(&mut self.view, number, is_free);
-            while !pass.is_over() {
-                let mut parcels = pass.round(&self.view, &Setbacks::default(), 4);
-                parcels.shuffle(&mut rand::rng());
-                parcels.iter().flatten().for_each(|set| self.execute(set));
+            let mut tactic = Tactic::of_pass(number, due_before, self.due.len());
+            tactic.rations = number <= 3;
+            due_before = self.due.len();
+            let mut pass = Pass::new(&mut self.view, tactic, std::iter::empty(), is_free);
+            let mut claims = Claims::default();
+            let mut underway = Vec::new();
+            while !pass.is_over() || !underway.is_empty() {
+                for parcel in pass.round(&self.view, &Setbacks::default(), &claims, 2) {
+                    claims.add(&parcel.claims, 1);
+                    underway.push(parcel);
+                }
+                underway.shuffle(&mut rand::rng());
+                let Some(parcel) = underway.pop() else { continue };
+                claims.add(&parcel.claims, -1);
+                parcel.sets.iter().for_each(|set| self.execute(set));
                 self.show();
             }
         }
@@ -196,6 +209,27 @@ fn no_net_settles_until_all_of_its_date_have_fallen_due() {
 }
 
 #[test]
+fn scarce_cash_goes_to_the_member_that_passes_it_on() {
+    let mut day = Day::with(&[(0, 0, 1_001), (1, 1, 10), (2, 2, 10), (3, 3, 10), (4, 4, 10)]);
+    day.net((1, 0), 1, 10, 1_001);
+    for (seller, buyer) in [(2, 0), (3, 2), (4, 3)] {
+        day.net((seller, buyer), seller, 10, 1_000);
+    }
+    day.settle();
+    assert_eq!(day.balance(4, 0), 1_000);
+}
+
+#[test]
+fn cash_is_not_kept_for_half_a_share() {
+    let mut day = Day::with(&[(0, 0, 100), (1, 1, 1), (2, 2, 1)]);
+    day.net((1, 0), 1, 1, 150);
+    day.net((2, 0), 2, 1, 80).due_since = Some(Timestamp(Timestamp::DAY_MS));
+    day.view.time = Timestamp(Timestamp::DAY_MS);
+    day.settle();
+    assert_eq!(day.balance(2, 0), 80);
+}
+
+#[test]
 fn no_plan_is_refused_in_any_order_of_its_envelopes_and_with_any_amounts() {
     for seed in 0..24 {
         let mut dice = ChaCha8Rng::seed_from_u64(seed);
@@ -229,11 +263,15 @@ fn whoever_spoils_a_set_is_sent_alone_for_a_while_and_nobody_else_is() {
     let payers = [AccountId(0), AccountId(1)].into_iter().collect();
     let set = Set { legs: nets.map(|net| (net, 0)).into(), payers };
     let (mut froze, mut spent) = (Activity::default(), Activity::default());
-    froze.note(&Transaction::Freeze { account: AccountId(0) }, &[]);
-    [0, HOUSE].into_iter().for_each(|account| spent.note_movement(AccountId(account)));
+    froze.note(Height(1), &Transaction::Freeze { account: AccountId(0) }, &[]);
+    [0, HOUSE].into_iter().for_each(|account| spent.note_spending(Height(1), AccountId(account)));
     for (activity, outcome) in [(froze, Outcome::Frozen), (spent, Outcome::InsufficientCash)] {
         let (mut setbacks, now) = (Setbacks::default(), Instant::now());
-        setbacks.note(&set, activity.culprits(&set, outcome, &Authority::default()), now);
+        setbacks.note(
+            &set,
+            activity.culprits(&set, Height(0), outcome, &Authority::default()),
+            now,
+        );
         assert_eq!(nets.map(|net| setbacks.way(&net, now)), [Way::Alone, Way::InASet]);
         assert_eq!(setbacks.way(&nets[0], now + std::time::Duration::from_secs(2)), Way::InASet);
     }

@@ -1,48 +1,68 @@
-//! Chooses the parts of a set. It is greedy, since with parts that comes within a point of the optimum.
+//! Chooses the parts of a set, greedily, and by the ledger's exact rules.
 
 use crate::funds::Leg;
 
-/// After so many turns the least cut grows by a thousandth of a leg in each, so that cuts cannot circle for ever.
-const FINE_TURNS: u128 = 50;
+/// After so many turns a cut takes at least a thousandth of its leg. That doubles with every second turn, so that
+/// cuts cannot circle for long.
+const FINE_TURNS: u32 = 10;
+const DOUBLINGS: u32 = 10;
 
-/// Begins with all of each leg, and cuts those that take from a position which is short, the last first, until
-/// none is. Returns each one's part, and leaves the funds as they will be afterwards.
-pub(crate) fn trim(legs: &[Leg<'_>], funds: &mut [i128]) -> Vec<u128> {
-    let mut parts = Vec::from_iter(legs.iter().map(|leg| leg.size));
-    legs.iter().for_each(|leg| leg.apply(leg.size, 1, funds));
-    for turn in 0_u128.. {
+/// A leg of a set that is being planned.
+pub(crate) struct Choice<'a> {
+    pub leg: Leg<'a>,
+    /// So much of it is in the set. The funds are as they will be afterwards.
+    pub part: u128,
+    /// The most that it is to get, which the ledger allows as a part.
+    pub ration: u128,
+}
+
+impl Choice<'_> {
+    fn take(&mut self, part: u128, funds: &mut [i128]) {
+        self.leg.apply(self.part, -1, funds);
+        self.leg.apply(part, 1, funds);
+        self.part = part;
+    }
+
+    /// From nothing to the largest part that the funds pay for without any other leg.
+    pub(crate) fn take_alone(&mut self, funds: &mut [i128]) {
+        let leg = &self.leg;
+        let affordable = leg.moves(leg.size).map(|flow| leg.parts_for(flow, funds[flow.from]).0);
+        self.take(leg.allowed_part(affordable.fold(self.ration, u128::min)), funds);
+    }
+}
+
+/// Raises each leg to its ration, and then cuts those that take from a position which is short, the last first,
+/// until none is. None gets less than it had.
+pub(crate) fn trim(set: &mut [Choice<'_>], funds: &mut [i128]) {
+    let below_ration = set.iter_mut().filter(|choice| choice.part < choice.ration);
+    let mut raised = Vec::from_iter(below_ration.map(|choice| (choice.part, choice)));
+    raised.iter_mut().for_each(|(_, choice)| choice.take(choice.ration, funds));
+    for turn in 0_u32.. {
+        let halvings = turn.checked_sub(FINE_TURNS).map(|late| DOUBLINGS.saturating_sub(late / 2));
         let mut is_any_short = false;
         // The cuts that leave nobody else short come first.
         for must_be_harmless in [true, false] {
-            for (leg, part) in legs.iter().zip(&mut parts).rev().filter(|(_, part)| **part > 0) {
+            for (had, choice) in raised.iter_mut().rev() {
+                let Choice { ref leg, part, .. } = **choice;
                 let short = leg.moves(leg.size).filter(|flow| funds[flow.from] < 0);
                 let Some(needed) = short.map(|flow| leg.parts_for(flow, -funds[flow.from]).1).max()
                 else {
                     continue;
                 };
                 is_any_short = true;
-                let least = leg.size / 1_000 * turn.saturating_sub(FINE_TURNS);
+                let least = halvings.map_or(0, |halvings| leg.size >> halvings);
                 let spare = leg.moves(leg.size).map(|flow| leg.parts_for(flow, funds[flow.to]).0);
-                let most = if must_be_harmless { spare.min().unwrap_or(0) } else { *part };
-                let smaller = leg.allowed_part(part.saturating_sub(needed.max(least).min(most)));
-                if *part - smaller <= most {
-                    leg.apply(*part, -1, funds);
-                    leg.apply(smaller, 1, funds);
-                    *part = smaller;
+                let most = if must_be_harmless { spare.min().unwrap_or(0) } else { part };
+                let cut = needed.max(least).min(most);
+                let smaller = leg.allowed_part(part.saturating_sub(cut)).max(*had);
+                if (1..=most).contains(&(part - smaller)) {
+                    choice.take(smaller, funds);
                 }
             }
+            raised.retain(|(had, choice)| choice.part > *had);
         }
         if !is_any_short {
             break;
         }
     }
-    parts
-}
-
-/// The largest part that the funds pay for without any other leg. It is taken from them.
-pub(crate) fn alone(leg: &Leg<'_>, funds: &mut [i128]) -> u128 {
-    let affordable = leg.moves(leg.size).map(|flow| leg.parts_for(flow, funds[flow.from]).0);
-    let part = leg.allowed_part(affordable.min().unwrap_or(leg.size));
-    leg.apply(part, 1, funds);
-    part
 }

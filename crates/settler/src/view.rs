@@ -2,11 +2,11 @@
 
 use foldhash::HashMap;
 use tallyrun_protocol::{
-    Account, AccountId, Change, Checkpoint, Digest, Envelope, EnvelopeResult, Height, Legs, Notice,
+    AccountId, Change, Checkpoint, Digest, Envelope, EnvelopeResult, Height, Leg, Legs, Notice,
     Obligation, Outcome, Timestamp, Transaction,
 };
 
-use crate::{exposure::Prices, pass::Set, setbacks::Activity};
+use crate::{accounts::Accounts, exposure::Prices, pass::Set, setbacks::Activity};
 
 /// A liar could list obligations without end. So many take 1.5 GB, and the rest wait until those have settled.
 const MAX_HEARSAY: usize = 5_000_000;
@@ -15,12 +15,12 @@ const MAX_HEARSAY: usize = 5_000_000;
 pub(crate) struct View {
     /// Of the last block that it has seen.
     pub height: Height,
+    pub time: Timestamp,
     pub due: HashMap<Digest, Box<Due>>,
     /// All nets of this date and of earlier ones have fallen due.
     pub complete: Timestamp,
     pub prices: Prices,
-    /// Those that no block has touched since they were read, each after the height of its read.
-    accounts: HashMap<AccountId, (Height, Option<Account>)>,
+    pub accounts: Accounts,
     pub authority_has_changed: bool,
     pub activity: Activity,
 }
@@ -59,18 +59,6 @@ impl View {
         }
     }
 
-    pub(crate) fn knows_account(&self, id: AccountId) -> bool {
-        self.accounts.contains_key(&id)
-    }
-
-    pub(crate) fn account(&self, id: AccountId) -> Option<&Account> {
-        self.accounts.get(&id)?.1.as_ref()
-    }
-
-    pub(crate) fn note_account(&mut self, id: AccountId, height: Height, account: Option<Account>) {
-        self.accounts.insert(id, (height, account));
-    }
-
     /// Takes each block in turn.
     pub(crate) fn observe(
         &mut self,
@@ -79,11 +67,12 @@ impl View {
         notices: impl Iterator<Item = Notice>,
     ) {
         self.height = block.height;
+        self.time = block.time;
         for (envelope, result) in executed {
             let entries = envelope.content().entries.iter().zip(result.outcomes);
             for (entry, _) in entries.filter(|(_, outcome)| !outcome.is_failure()) {
                 self.observe_transaction(&entry.transaction);
-                self.activity.note(&entry.transaction, &envelope.content().signers);
+                self.activity.note(block.height, &entry.transaction, &envelope.content().signers);
             }
         }
         let mut turns = 0;
@@ -92,7 +81,9 @@ impl View {
                 self.touch(ending.instruction.account);
             }
             for event in &notice.events {
-                event.postings.iter().for_each(|posting| _ = self.forget(posting.account));
+                for posting in &event.postings {
+                    self.accounts.add(block.height, posting.account, posting.asset, posting.amount);
+                }
                 let Some((change, obligation)) = event.obligation() else { continue };
                 // Both members get each event.
                 if notice.member == obligation.low.member {
@@ -106,25 +97,40 @@ impl View {
         }
         if self.due.is_empty() {
             self.due.shrink_to_fit();
-            self.accounts.clear();
+        }
+        if self.accounts.len() > 4 * self.due.len() {
+            self.accounts = Accounts::default();
         }
     }
 
     fn observe_transaction(&mut self, transaction: &Transaction) {
         use Transaction::{Appoint, Freeze, GrantMandate, RevokeMandate, RotateKey, Unfreeze};
-        transaction
-            .legs()
-            .into_iter()
-            .flat_map(Legs::accounts)
-            .for_each(|account| self.touch(account));
+        if let Some(legs) = transaction.legs() {
+            self.observe_legs(legs);
+        }
         if let &(Freeze { account } | Unfreeze { account }) = transaction {
-            self.forget(account);
+            self.accounts.outdate(self.height, account);
         }
         self.authority_has_changed |= transaction.decision().is_some()
             || matches!(
                 transaction,
                 Appoint(_) | GrantMandate { .. } | RevokeMandate { .. } | RotateKey { .. }
             );
+    }
+
+    fn observe_legs(&mut self, legs: Legs) {
+        for Leg { from, to, asset, amount } in [legs.delivery].into_iter().chain(legs.payment) {
+            let (Some(from), Some(to), Some(units)) =
+                (from.account(), to.account(), amount.units())
+            else {
+                return legs.accounts().for_each(|account| self.touch(account));
+            };
+            for (account, gain) in [(from, -i128::from(units)), (to, units.into())] {
+                if self.accounts.add(self.height, account, asset, gain) && gain < 0 {
+                    self.activity.note_spending(self.height, account);
+                }
+            }
+        }
     }
 
     fn observe_event(&mut self, change: Change, obligation: Obligation) {
@@ -138,16 +144,10 @@ impl View {
         }
     }
 
-    /// Something other than a `settle` has moved the account's funds.
+    /// The account's funds may have been moved or held, by an amount that only a new read tells.
     fn touch(&mut self, account: AccountId) {
-        if self.forget(account) {
-            self.activity.note_movement(account);
+        if self.accounts.outdate(self.height, account) {
+            self.activity.note_spending(self.height, account);
         }
-    }
-
-    /// Says whether a read of the account has now become stale.
-    fn forget(&mut self, account: AccountId) -> bool {
-        let is_stale = self.accounts.get(&account).is_some_and(|&(read, _)| read < self.height);
-        is_stale && self.accounts.remove(&account).is_some()
     }
 }

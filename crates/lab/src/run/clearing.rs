@@ -5,13 +5,13 @@ use std::{sync::Arc, time::Duration};
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
-use tallyrun_client::{Client, Config, Signer, Verdict};
+use tallyrun_client::{Client, Signer, Verdict};
 use tallyrun_protocol::{
     AccountId, AssetId, Booking, Entry, Outcome, Timestamp, Transaction,
     api::ObligationFilter,
     development::{self, MARKET_ACCOUNTS, SECURITIES, VENUE},
 };
-use tallyrun_settler::Settler;
+use tallyrun_settler::{Event, Settler};
 use tokio::time::{sleep, timeout};
 
 use super::context::Run;
@@ -40,7 +40,7 @@ impl Clearing {
     /// It has a runtime of its own, since a member would be late while the settler planned on theirs.
     #[tokio::main(flavor = "multi_thread", worker_threads = 2)]
     pub(crate) async fn conduct(self, run: Arc<Run>) -> Result<()> {
-        let client = Client::new(run.verifier.clone(), Config::new(&run.urls))?;
+        let client = Client::new(run.verifier.clone(), run.config_of(VENUE))?;
         let due_us = (self.due_at * 1e6) as u64;
         self.book(&run, &client, due_us).await?;
         let keys = vec![Arc::new(development::party_key(VENUE)) as Arc<dyn Signer>];
@@ -59,20 +59,27 @@ impl Clearing {
             };
             timeout(SETTLED_WITHIN, polling).await
         };
+        let mut first_result_us = None;
+        let on_event = |event| {
+            if matches!(event, Event::Round(_)) {
+                first_result_us.get_or_insert(run.clock.now_us());
+            }
+        };
         tokio::select! {
-            failed = settler.run(drop) => match failed? {},
+            failed = settler.run(on_event) => match failed? {},
             in_time = all_settled => in_time.with_context(|| format!("nets are left {SETTLED_WITHIN:?} after their date"))?,
         }
-        let seconds = (run.clock.now_us() - due_us) as f64 / 1e6;
-        eprintln!("{} nets had settled {seconds:.1} s after their date", self.nets);
+        let after_the_date = |time_us: u64| time_us.saturating_sub(due_us) as f64 / 1e6;
+        let first = after_the_date(first_result_us.unwrap_or(due_us));
+        let last = after_the_date(run.clock.now_us());
+        eprintln!("{} nets settled between {first:.1} and {last:.1} s after their date", self.nets);
         Ok(())
     }
 
     /// Through all validators in turn.
     async fn book(self, run: &Run, client: &Client, due_us: u64) -> Result<()> {
         let (settle_at, key) = (run.clock.start() + due_us / 1_000, development::party_key(VENUE));
-        let clients: Vec<_> =
-            (0..run.urls.len()).map(|nth| client.elsewhere(nth)).collect::<Result<_, _>>()?;
+        let clients = Vec::from_iter((0..run.urls.len()).map(|nth| client.elsewhere(nth)));
         let firsts = (0..self.nets).step_by(PER_ENVELOPE as usize);
         let sending = firsts.zip(clients.iter().cycle()).map(async |(first, client)| {
             run.clock.reach(due_us * 3 / 4 * first / self.nets).await;

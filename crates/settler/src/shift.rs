@@ -1,0 +1,273 @@
+//! The settler's loop: it follows the chain, and plans more envelopes whenever a block has made room for them.
+
+use std::{sync::Arc, time::Duration};
+
+use foldhash::HashSet;
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use tallyrun_client::{ReadError, UnparsedBlock};
+use tallyrun_protocol::{
+    AccountId, Obligation, Outcome, Timestamp,
+    api::{ListedObligation, ObligationFilter},
+};
+use tokio::{sync::mpsc, task::JoinSet, time::Instant};
+
+use crate::{
+    Error, Event, Round, Settler,
+    authority::Authority,
+    pass::{Parcel, Pass, Tactic},
+    setbacks::Setbacks,
+    underway::Underway,
+    view::View,
+};
+
+/// The least time between two passes, unless the first has settled something.
+const PAUSE: Duration = Duration::from_millis(200);
+/// The lists are one validator's word, so another is asked this often.
+const SECOND_OPINION: Duration = Duration::from_secs(10);
+/// A million fails must keep neither a core nor a validator busy all day, so each that is due adds to those two.
+/// They do not go by the time that the last took, which may have been that of an outage.
+const PAUSE_FOR_EACH: Duration = Duration::from_micros(3);
+const SECOND_OPINION_FOR_EACH: Duration = Duration::from_micros(100);
+/// The next pass can spend what this one's envelopes bring in, so it waits for them. One that is lost delays it by this.
+const LONGEST_WAIT: Duration = Duration::from_secs(3);
+/// Rations can keep funds for what never settles, such as half a share. So a pass without them follows one that finds
+/// nothing to send, or else so many in a row.
+const MOST_RATIONED_PASSES: usize = 32;
+/// The first envelopes of a pass travel while the next are planned, so many at a time.
+const ROUND: usize = 128;
+/// So many blocks are fetched and verified while the settler plans.
+const BLOCKS_AHEAD: usize = 4;
+
+/// All that a settler has learnt since it began to follow the chain.
+pub(crate) struct Shift<'a> {
+    settler: &'a Settler,
+    blocks: mpsc::Receiver<Result<UnparsedBlock, ReadError>>,
+    _following: JoinSet<Option<()>>,
+    /// The time of the last block that it has not seen.
+    began: Timestamp,
+    view: View,
+    authority: Authority,
+    setbacks: Setbacks,
+    underway: Underway<'a>,
+    /// How many validators have been asked for the lists, and when the next is to be.
+    opinions: usize,
+    next_opinion: Instant,
+    passes: usize,
+    /// When the last of them began.
+    due_before: usize,
+    rationed_in_a_row: usize,
+    /// Since this pass began.
+    has_settled: bool,
+}
+
+impl<'a> Shift<'a> {
+    pub(crate) async fn begin(settler: &'a Settler) -> Result<Self, Error> {
+        let timeout = settler.timeout;
+        let any_account = settler.client.account(AccountId(0), timeout).await?;
+        let start = *any_account.proof.checkpoint();
+        let mut follower = settler.client.follow(start.height + 1, 0);
+        let (sender, blocks) = mpsc::channel(BLOCKS_AHEAD);
+        let mut following = JoinSet::new();
+        following.spawn(async move {
+            loop {
+                let block = follower.next_unparsed(timeout).await;
+                let has_failed = block.is_err();
+                sender.send(block).await.ok()?;
+                // Failures that piled up in an outage would each cost a pause after it.
+                if has_failed {
+                    drop(sender.reserve_many(BLOCKS_AHEAD).await.ok()?);
+                }
+            }
+        });
+        Ok(Self {
+            settler,
+            blocks,
+            _following: following,
+            began: start.time,
+            view: View::after(start.height),
+            authority: Authority::read(&settler.client, settler).await?,
+            setbacks: Setbacks::default(),
+            underway: Underway::new(settler),
+            opinions: 0,
+            next_opinion: Instant::now(),
+            passes: 0,
+            due_before: 0,
+            rationed_in_a_row: 0,
+            has_settled: false,
+        })
+    }
+
+    pub(crate) fn members(&self) -> usize {
+        self.authority.members()
+    }
+
+    pub(crate) async fn pass(&mut self, on_event: &mut impl FnMut(Event)) -> Result<(), Error> {
+        if Instant::now() >= self.next_opinion {
+            self.ask_for_the_lists().await?;
+        } else if self.view.authority_has_changed {
+            self.authority = Authority::read(&self.settler.client, self.settler).await?;
+        }
+        self.view.authority_has_changed = false;
+        self.catch_up(on_event).await?;
+        self.setbacks.forgive(Instant::now());
+        self.passes += 1;
+        self.has_settled = false;
+        let mut tactic = Tactic::of_pass(self.passes, self.due_before, self.view.due.len());
+        self.due_before = self.view.due.len();
+        let pass = self.begin_pass(tactic).await?;
+        self.rationed_in_a_row = if pass.holds_back { self.rationed_in_a_row + 1 } else { 0 };
+        let has_sent = self.go_through(pass, on_event).await?;
+        if self.rationed_in_a_row >= if has_sent { MOST_RATIONED_PASSES } else { 1 } {
+            self.rationed_in_a_row = 0;
+            tactic.rations = false;
+            let pass = self.begin_pass(tactic).await?;
+            self.go_through(pass, on_event).await?;
+        }
+        let ended = Instant::now();
+        while !self.has_rested(ended) {
+            self.follow_one(on_event).await?;
+        }
+        Ok(())
+    }
+
+    async fn begin_pass(&mut self, tactic: Tactic) -> Result<Pass, Error> {
+        self.read_accounts(
+            self.unknown_accounts(self.view.due.values().map(|due| &due.obligation)),
+        )
+        .await?;
+        let may_settle = |obligation: &_| self.authority.may_settle(obligation);
+        Ok(Pass::new(&mut self.view, tactic, self.underway.parcels(), may_settle))
+    }
+
+    /// Says whether it has sent anything.
+    async fn go_through(
+        &mut self,
+        mut pass: Pass,
+        on_event: &mut impl FnMut(Event),
+    ) -> Result<bool, Error> {
+        self.underway.begin_pass();
+        let mut has_sent = false;
+        while !pass.is_over() {
+            while self.underway.room() == 0 {
+                self.follow_one(on_event).await?;
+            }
+            let room = self.underway.room().min(ROUND);
+            self.read_accounts(self.unknown_accounts(pass.next(room, &self.view))).await?;
+            let parcels = pass.round(&self.view, &self.setbacks, &self.underway.claims, room);
+            if !parcels.is_empty() {
+                has_sent = true;
+                self.send(parcels).await?;
+                self.catch_up(on_event).await?;
+            }
+        }
+        Ok(has_sent)
+    }
+
+    fn has_rested(&self, since: Instant) -> bool {
+        let pause = PAUSE + PAUSE_FOR_EACH * self.view.due.len() as u32;
+        if self.underway.parcels().next().is_some() {
+            return since.elapsed() >= pause.max(LONGEST_WAIT);
+        }
+        self.has_settled || since.elapsed() >= pause
+    }
+
+    /// Adds what fell due before it began. Its own validator is the first to be asked.
+    async fn ask_for_the_lists(&mut self) -> Result<(), Error> {
+        let client = self.settler.client.elsewhere(self.opinions);
+        self.opinions += 1;
+        self.authority = Authority::read(&client, self.settler).await?;
+        let mut filter = ObligationFilter { due: Some(true), ..ObligationFilter::default() };
+        let mut pause = SECOND_OPINION;
+        while self.view.has_room_for_hearsay() {
+            let mut page = client.obligations(filter, self.settler.timeout).await?.list;
+            page.retain(|listed| listed.obligation.due_since <= Some(self.began));
+            page.iter().for_each(|listed| self.view.hear_of(listed.obligation));
+            pause += SECOND_OPINION_FOR_EACH * page.len() as u32;
+            filter.after = page.last().map(|last| last.place);
+            if page.len() < ListedObligation::PAGE {
+                break;
+            }
+        }
+        self.next_opinion = Instant::now() + pause;
+        Ok(())
+    }
+
+    fn unknown_accounts<'v>(&self, of: impl Iterator<Item = &'v Obligation>) -> HashSet<AccountId> {
+        let own = of.filter(|&obligation| self.authority.may_settle(obligation));
+        let accounts = own.flat_map(Obligation::sides).map(|side| side.account);
+        accounts.filter(|&account| !self.view.accounts.knows(account)).collect()
+    }
+
+    async fn read_accounts(&mut self, wanted: HashSet<AccountId>) -> Result<(), Error> {
+        let Settler { client, timeout, .. } = self.settler;
+        let mut reads =
+            stream::iter(wanted).map(|id| client.account(id, *timeout)).buffer_unordered(256);
+        while let Some(read) = reads.try_next().await? {
+            self.view.accounts.note(read.state.id, read.height(), read.state.account.as_ref());
+        }
+        Ok(())
+    }
+
+    async fn send(&mut self, parcels: Vec<Parcel>) -> Result<(), Error> {
+        let Settler { client, keys, .. } = self.settler;
+        let keys = Vec::from_iter(keys.iter().map(Arc::as_ref));
+        let signing = parcels.iter().map(|parcel| client.sign_with(parcel.entries(), &keys));
+        let envelopes = try_join_all(signing).await?;
+        for (parcel, envelope) in parcels.into_iter().zip(envelopes) {
+            self.underway.send(parcel, envelope);
+        }
+        Ok(())
+    }
+
+    /// Up to the highest block of which it has seen a proof.
+    async fn catch_up(&mut self, on_event: &mut impl FnMut(Event)) -> Result<(), Error> {
+        let known = self.settler.client.min_height();
+        while self.view.height < known {
+            self.follow_one(on_event).await?;
+        }
+        Ok(())
+    }
+
+    async fn follow_one(&mut self, on_event: &mut impl FnMut(Event)) -> Result<(), Error> {
+        if let Some(reason) = self.underway.give_up_the_overdue() {
+            return Err(Error::NoResult(reason));
+        }
+        let block = self.blocks.recv().await.expect("the follower lives as long as the shift")?;
+        let mut own = Vec::new();
+        let others = block.executed().filter_map(|(envelope, result)| {
+            if self.underway.has(&result.envelope) {
+                own.push(result);
+                return None;
+            }
+            Some((envelope, result))
+        });
+        self.view.observe(block.checkpoint(), others, block.notices());
+        if !own.is_empty() {
+            let mut round = Round { due: self.view.due.len(), ..Round::default() };
+            for result in own {
+                let parcel = self.underway.arrive(&result.envelope).expect("it has one result");
+                self.note_outcomes(&parcel, result.outcomes, &mut round);
+            }
+            self.has_settled |= round.settled_legs > 0;
+            on_event(Event::Round(round));
+        }
+        self.underway.expire(block.checkpoint().time);
+        self.view.activity.forget_until(self.underway.oldest_plan().unwrap_or(self.view.height));
+        Ok(())
+    }
+
+    fn note_outcomes(&mut self, parcel: &Parcel, outcomes: Vec<Outcome>, round: &mut Round) {
+        for (set, outcome) in parcel.sets.iter().zip(outcomes) {
+            if outcome == Outcome::Settled {
+                round.settled_legs += set.legs.len();
+                continue;
+            }
+            round.refused_legs += set.legs.len();
+            round.refusal = Some(outcome);
+            let culprits =
+                self.view.activity.culprits(set, parcel.planned_at, outcome, &self.authority);
+            self.setbacks.note(set, culprits, Instant::now());
+            self.view.doubt(set, outcome);
+        }
+    }
+}
