@@ -199,6 +199,10 @@ pub(crate) fn is_free(cash: &str) -> bool {
 }
 
 impl Unit {
+    pub(crate) fn decimals(self) -> u8 {
+        self.decimals.unwrap_or(0)
+    }
+
     /// Never rounds. Even zeros beyond the asset's decimals are refused, since `1.000` is a thousand to many.
     pub(crate) fn amount(self, text: &str) -> Result<u64> {
         let value = self.value(text)?;

@@ -41,10 +41,7 @@ fn day_or_time(text: &str) -> Result<SettlementDate> {
 
 /// A bare date lasts to its end, UTC.
 pub(crate) fn deadline(text: &str) -> Result<Timestamp> {
-    Ok(match day_or_time(text)? {
-        SettlementDate::Day(midnight) => midnight + (Timestamp::DAY_MS - 1),
-        SettlementDate::Exactly(time) => time,
-    })
+    Ok(text.parse::<SettlementDate>()?.end())
 }
 
 /// It is never a time from now, since both sides must name the same, and name it again when they retry.
@@ -56,6 +53,13 @@ pub(crate) enum SettlementDate {
 }
 
 impl SettlementDate {
+    pub(crate) fn end(self) -> Timestamp {
+        match self {
+            Self::Day(midnight) => midnight + (Timestamp::DAY_MS - 1),
+            Self::Exactly(time) => time,
+        }
+    }
+
     pub(crate) fn block_time(self, assets: &Assets) -> Timestamp {
         match self {
             Self::Day(midnight) => midnight + assets.settlement_time_ms,

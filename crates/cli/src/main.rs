@@ -11,6 +11,7 @@ mod confirmation;
 mod dates;
 mod devnet;
 mod draft;
+mod entitlements;
 mod epoch;
 mod export;
 mod files;
@@ -87,6 +88,7 @@ enum Command {
     Query(query::Command),
     Verify(verify::Args),
     Export(export::Args),
+    Entitlements(entitlements::Args),
     Settler(settler::Args),
     Pass(pass::Args),
     /// Make and inspect secret keys
@@ -148,6 +150,7 @@ fn run(command: Command, output: Output) -> Result<Exit> {
         Command::Sign(args) => block_on(draft::run(args, output)),
         Command::Query(command) => block_on(query::run(command, output)),
         Command::Verify(args) => block_on(verify::run(args, output)),
+        Command::Entitlements(args) => block_on(entitlements::run(args, output)),
         Command::Export(args) => block_on(export::run(args, output)),
         Command::Settler(args) => block_on(settler::run(args, output)),
         Command::Pass(args) => pass::run(args, output),

@@ -148,7 +148,7 @@ pub(crate) async fn find(id: Digest, session: &Session) -> Result<Obligation> {
 }
 
 /// These are proven.
-async fn accounts(
+pub(crate) async fn accounts(
     ids: impl Iterator<Item = AccountId>,
     session: &Session,
 ) -> Result<HashMap<AccountId, Account>> {

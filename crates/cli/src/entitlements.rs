@@ -1,0 +1,291 @@
+//! `tallyrun entitlements`: a dividend or a split as bulk files.
+//!
+//! The files depend only on the arguments and on the ledger's past. So a second run writes the same ones, and
+//! their journals keep `tallyrun submit` from paying again.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt::Write,
+    fs,
+    path::{Path, PathBuf},
+    str::FromStr,
+};
+
+use anyhow::{Context, Error, Result, ensure};
+use serde_json::json;
+use tallyrun_export::{Database, Debt, Register};
+use tallyrun_protocol::{AccountId, AssetId, Digest, Instruction, Timestamp};
+
+use crate::{
+    assets::{self, Assets, Unit},
+    dates::SettlementDate,
+    files,
+    instructions::show_exact_time,
+    obligations,
+    output::{Exit, Output},
+    session::{Connection, Session},
+};
+
+/// Work out a dividend or a split from the export, and write the files that pay it. It sends nothing
+///
+/// FOLDER/payments.csv pays each account for what it held at the record time, rounded down. A seller that still
+/// owed the asset then owes its buyer the same, so FOLDER/claims-N.csv has member N's side of each such claim.
+/// Send each file with `tallyrun submit`, and keep the folder: its journals are what prevents a second payment.
+#[derive(clap::Args)]
+#[command(after_help = "Example:
+  tallyrun entitlements ACME --at 2027-03-01 --rate 0.245 --from 900 --out dividend
+  tallyrun entitlements ACME --at 2027-03-01 --rate 1/2 --in ACME --from 900 --out three-for-two
+  tallyrun submit dividend/payments.csv --key agent.key")]
+pub(crate) struct Args {
+    /// What is held: a symbol, or an id such as id:7
+    asset: String,
+    /// The record time, which must have passed. A bare date is the end of that day, UTC
+    #[arg(long, value_name = "TIME")]
+    at: SettlementDate,
+    /// What is paid for each unit, such as 0.245 or 1/3. An asset given by id counts in its smallest units
+    #[arg(long)]
+    rate: Rate,
+    /// What it is paid in. For a split that is the asset itself [default: asset 0]
+    #[arg(long = "in", value_name = "ASSET")]
+    paid_in: Option<String>,
+    /// The account that pays
+    #[arg(long, value_name = "ACCOUNT")]
+    from: AccountId,
+    /// Where to write the files
+    #[arg(long, value_name = "FOLDER")]
+    out: PathBuf,
+    /// The export's database. One member's part gives that member's accounts and claims
+    #[arg(long, env = "TALLYRUN_POSTGRES", hide_env_values = true, value_name = "URL")]
+    postgres: String,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+struct Rate {
+    paid: u128,
+    per: u128,
+}
+
+impl FromStr for Rate {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let (decimal, divisor) = text.split_once('/').unwrap_or((text, "1"));
+        let read = || {
+            let (whole, fraction) = assets::digits(decimal).ok()?;
+            let paid = format!("{whole}{fraction}").parse().ok()?;
+            Self { paid, per: divisor.parse().ok()? }.scaled(0, fraction.len().try_into().ok()?)
+        };
+        read()
+            .filter(|rate| rate.paid > 0 && rate.per > 0)
+            .context("expected a rate above zero, such as 0.245 or 1/3")
+    }
+}
+
+impl Rate {
+    fn scaled(self, paid_decimals: u8, per_decimals: u8) -> Option<Self> {
+        let scale =
+            |decimals: u8, others: u8| 10_u128.checked_pow(decimals.saturating_sub(others).into());
+        let paid = self.paid.checked_mul(scale(paid_decimals, per_decimals)?)?;
+        let per = self.per.checked_mul(scale(per_decimals, paid_decimals)?)?;
+        // In its lowest terms, since the claims' ids depend on it.
+        let common = num_integer::gcd(paid, per).max(1);
+        Some(Self { paid: paid / common, per: per / common })
+    }
+
+    /// Rounded down.
+    fn of(self, held: u128) -> Result<u128> {
+        let amount = held.checked_mul(self.paid).map(|product| product / self.per);
+        amount
+            .filter(|&amount| amount <= u64::MAX.into())
+            .context("at that rate, more is due than any supply can be")
+    }
+}
+
+struct Distribution {
+    /// Between the smallest units of both assets.
+    rate: Rate,
+    paid_in: AssetId,
+    record_time: Timestamp,
+    id: Digest,
+    /// By name.
+    files: BTreeMap<String, String>,
+}
+
+pub(crate) async fn run(args: Args, output: Output) -> Result<Exit> {
+    let session = args.connection.open()?;
+    let (assets, (held, paid)) = Assets::naming(&session, async |assets| {
+        let held = assets.unit(&args.asset)?;
+        Ok((held, assets.currency_for(held, args.paid_in.as_deref())?))
+    })
+    .await?;
+    for Unit { asset, .. } in [held, paid] {
+        ensure!(assets.get(asset).is_some(), "no asset has the id {asset}; see `tallyrun assets`");
+    }
+    let payer = session.account(args.from).await?.state.account;
+    ensure!(payer.is_some(), "there is no account {}", args.from);
+    let record_time = args.at.end();
+    let register = register(&args.postgres.parse()?, held.asset, record_time, &session).await?;
+    let rate = args
+        .rate
+        .scaled(paid.decimals(), held.decimals())
+        .context("the rate has too many digits")?;
+    let id =
+        Digest::of("distribution", &(held.asset, paid.asset, record_time, rate.paid, rate.per));
+    let mut distribution =
+        Distribution { rate, paid_in: paid.asset, record_time, id, files: BTreeMap::new() };
+
+    let all_held = register.holdings.iter().map(|&(_, amount)| amount).sum();
+    let due = rate.of(all_held)?;
+    let (own, others): (Vec<_>, Vec<_>) =
+        register.holdings.iter().partition(|(account, _)| *account == args.from);
+    let kept = own.first().map_or(Ok(0), |&(_, amount)| rate.of(amount))?;
+    let (payments, sum) = distribution.pay(args.from, &others)?;
+    let claims = distribution.claim(&register.debts, &session).await?;
+    let paths = distribution.write(&args.out)?;
+
+    let rounding = due - sum - kept;
+    let show = |amount| assets.show_wide(paid.asset, amount);
+    let mut text = format!(
+        "{} accounts held {} at {}, which earns {}\npayments: {payments}, of {} in all\n\
+         the paying account's own: {}\nleft over by rounding down: {}\nclaims on open trades: {claims}",
+        register.holdings.len(),
+        assets.show_wide(held.asset, all_held),
+        show_exact_time(record_time),
+        show(due),
+        show(sum),
+        show(kept),
+        show(rounding),
+    );
+    text.extend(paths.iter().map(|path| format!("\n  {}", path.display())));
+    let [all_held, due, sum, kept, rounding] =
+        [all_held, due, sum, kept, rounding].map(|amount| amount.to_string());
+    let value = json!({
+        "record_time": record_time, "held": all_held, "due": due, "payments": payments, "paid": sum,
+        "kept": kept, "rounding": rounding, "claims": claims, "files": paths,
+    });
+    output.print(&value, text);
+    Ok(Exit::Done)
+}
+
+async fn register(
+    database: &Database,
+    asset: AssetId,
+    time: Timestamp,
+    session: &Session,
+) -> Result<Register> {
+    let register = database.register(session.genesis.network(), asset, time).await?;
+    let is_behind = || {
+        format!(
+            "the export has not passed {}; run `tallyrun export --once` after that time",
+            show_exact_time(time)
+        )
+    };
+    ensure!(register.height.0 > 0, is_behind());
+    let proof = session.client.proof_of(register.height, session.timeout).await;
+    let last = *proof
+        .context("cannot read the export's last block; run `tallyrun export --once`")?
+        .checkpoint();
+    ensure!(last.id() == register.checkpoint, tallyrun_export::Error::OtherHistory(last.height));
+    ensure!(last.time > time, is_behind());
+    Ok(register)
+}
+
+impl Distribution {
+    /// Returns how many payments there are, and their sum.
+    fn pay(&mut self, from: AccountId, holdings: &[(AccountId, u128)]) -> Result<(u64, u128)> {
+        let reference = format!("ENT-{:.12}", self.id.to_string());
+        let asset = self.paid_in;
+        let mut count = 0;
+        let mut sum = 0;
+        for &(to, held) in holdings {
+            let amount @ 1.. = self.rate.of(held)? else { continue };
+            let file = self.file("payments.csv".into(), "kind,from,to,asset,quantity,reference\n");
+            writeln!(file, "transfer,{from},{to},id:{asset},{amount},{reference}")?;
+            count += 1;
+            sum += amount;
+        }
+        Ok((count, sum))
+    }
+
+    /// Each claim is a dated payment whose trade id both members arrive at by themselves. Between two accounts of
+    /// one member it is a transfer.
+    async fn claim(&mut self, debts: &[Debt], session: &Session) -> Result<u64> {
+        const HEADER: &str = "kind,from,to,member,account,counterparty,trade,valid_until,settle_on,cash,asset,quantity,reference\n";
+        let ids = BTreeSet::from_iter(debts.iter().flat_map(|debt| [debt.from, debt.to]));
+        let accounts = obligations::accounts(ids.into_iter(), session).await?;
+        let member_of = |id| {
+            Ok::<_, Error>(
+                accounts
+                    .get(&id)
+                    .context("the export names an account that does not exist")?
+                    .member,
+            )
+        };
+        let settle_on = self.record_time;
+        let until = settle_on + (Instruction::MAX_REMEMBERED_MS - Timestamp::DAY_MS);
+        let mut count = 0;
+        for &Debt { obligation, from, to, amount } in debts {
+            let amount @ 1.. = self.rate.of(amount)? else { continue };
+            count += 1;
+            let name =
+                format!("CLAIM-{:.24}", Digest::of("claim", &(self.id, obligation)).to_string());
+            let rest = format!("id:{},{amount},{name}", self.paid_in);
+            let (debtor, creditor) = (member_of(from)?, member_of(to)?);
+            if debtor == creditor {
+                let file = self.file(format!("claims-{debtor}.csv"), HEADER);
+                writeln!(file, "transfer,{from},{to},,,,,,,,{rest}")?;
+                continue;
+            }
+            for (kind, member, account, other) in
+                [("deliver", debtor, from, creditor), ("receive", creditor, to, debtor)]
+            {
+                let file = self.file(format!("claims-{member}.csv"), HEADER);
+                writeln!(
+                    file,
+                    "{kind},,,{member},{account},{other},{name}@{until},{until},{settle_on},free,{rest}"
+                )?;
+            }
+        }
+        Ok(count)
+    }
+
+    fn file(&mut self, name: String, header: &str) -> &mut String {
+        self.files.entry(name).or_insert_with(|| header.into())
+    }
+
+    /// A file that differs may be partly paid, so none is ever replaced.
+    fn write(&self, folder: &Path) -> Result<Vec<PathBuf>> {
+        fs::create_dir_all(folder)
+            .with_context(|| format!("cannot create {}", folder.display()))?;
+        let all = || self.files.iter().map(|(name, text)| (folder.join(name), text.as_bytes()));
+        let differs = |path: &Path| {
+            format!("{} is there already, and differs; give another --out", path.display())
+        };
+        for (path, bytes) in all().filter(|(path, _)| path.exists()) {
+            ensure!(files::read(&path)? == bytes, differs(&path));
+        }
+        for (path, bytes) in all() {
+            ensure!(files::create(&path, bytes)? || files::read(&path)? == bytes, differs(&path));
+        }
+        Ok(all().map(|(path, _)| path).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_rate_is_exact_however_it_is_written_and_rounds_down() {
+        let cents_for =
+            |text: &str, shares| text.parse::<Rate>().ok()?.scaled(2, 0)?.of(shares).ok();
+        assert_eq!(cents_for("0.245", 3), Some(73));
+        assert_eq!(cents_for("1/3", 3), Some(100));
+        assert_eq!("0.50".parse::<Rate>().unwrap(), "1/2".parse().unwrap());
+        for wrong in ["0", "1/0", "-1", "0,5", "1e3", "", "1/2/3", "99999999999999999999"] {
+            assert_eq!(cents_for(wrong, 3), None, "{wrong}");
+        }
+    }
+}
