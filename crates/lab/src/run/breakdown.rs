@@ -6,7 +6,7 @@ use serde::Serialize;
 
 use super::{
     findings::Findings,
-    watch::{HOLDS, LINKS, STAGE_COUNT, STAGE_SUM, THREAD_CPU},
+    watch::{HOLDS, LINKS, STAGE_COUNT, STAGE_SUM, SYNC_COUNT, SYNC_SUM, THREAD_CPU},
 };
 
 /// In their order, after the members' gathering.
@@ -47,13 +47,22 @@ pub(crate) fn holds(findings: &Findings) -> Vec<Slice> {
 /// What the links of an average validator do in a second.
 pub(crate) fn links_per_second(findings: &Findings, seconds: u64) -> Vec<Slice> {
     let validator_seconds = findings.loads.len() as f64 * seconds as f64;
-    let slice = |(name, metric): (&str, &str)| {
-        let counters = findings.loads.values().flat_map(|load| &load.counters);
-        let rises = counters.filter(|(series, _)| series.starts_with(metric));
-        let total: f64 = rises.map(|(_, rise)| rise).sum();
-        Slice { name: name.into(), value: total / validator_seconds }
+    let slice = |(name, metric): (&str, &str)| Slice {
+        name: name.into(),
+        value: total(findings, metric) / validator_seconds,
     };
     LINKS.map(slice).into()
+}
+
+/// The mean time that a sync of the log takes. Several stages wait for one.
+pub(crate) fn sync_ms(findings: &Findings) -> f64 {
+    1e3 * total(findings, SYNC_SUM) / total(findings, SYNC_COUNT).max(1.0)
+}
+
+/// The sum of a metric over all validators and labels.
+fn total(findings: &Findings, metric: &str) -> f64 {
+    let counters = findings.loads.values().flat_map(|load| &load.counters);
+    counters.filter(|(series, _)| series.starts_with(metric)).map(|(_, rise)| rise).sum()
 }
 
 /// The sum over all validators of a metric that has one label, by that label's value.

@@ -68,6 +68,7 @@ pub(crate) struct Report {
     pub census: Option<Census>,
     pub ready_ms: Option<u64>,
     pub stages_ms: Vec<Slice>,
+    pub sync_ms: f64,
     pub cores_by_use: Vec<Slice>,
     pub holds: Vec<Slice>,
     pub links_per_second: Vec<Slice>,
@@ -223,6 +224,7 @@ impl Report {
             census: findings.verdict.census.range(..seconds).next_back().map(|(_, &census)| census),
             ready_ms: findings.ready_ms,
             stages_ms: breakdown::stages_ms(findings),
+            sync_ms: breakdown::sync_ms(findings),
             cores_by_use: breakdown::cores_by_use(findings, seconds),
             holds: breakdown::holds(findings),
             links_per_second: breakdown::links_per_second(findings, seconds),
@@ -300,7 +302,7 @@ impl fmt::Display for Report {
             self.longest_commit_gap_ms,
             self.max_execution_lag
         )?;
-        writeln!(f, "mean ms: {}", slices(&self.stages_ms))?;
+        writeln!(f, "mean ms: {}; a sync {:.1}", slices(&self.stages_ms), self.sync_ms)?;
         writeln!(f, "cores of a validator: {}", slices(&self.cores_by_use))?;
         writeln!(f, "holds: {}", slices(&self.holds))?;
         writeln!(f, "a validator's links, each second: {}", slices(&self.links_per_second))?;

@@ -16,6 +16,8 @@ use super::{context::Run, fleet::Fleet};
 
 pub(crate) const STAGE_SUM: &str = "tallyrun_stage_seconds_sum";
 pub(crate) const STAGE_COUNT: &str = "tallyrun_stage_seconds_count";
+pub(crate) const SYNC_SUM: &str = "tallyrun_sync_seconds_sum";
+pub(crate) const SYNC_COUNT: &str = "tallyrun_sync_seconds_count";
 pub(crate) const HOLDS: &str = "tallyrun_holds_total";
 pub(crate) const THREAD_CPU: &str = "tallyrun_thread_cpu_seconds_total";
 /// The links' counters, each with its name in the report.
@@ -182,7 +184,7 @@ impl Watch {
 
 /// Whether a line of a validator's metrics is one of those that the report uses.
 fn is_wanted(line: &str) -> bool {
-    let names = [STAGE_SUM, STAGE_COUNT, THREAD_CPU, HOLDS].into_iter();
+    let names = [STAGE_SUM, STAGE_COUNT, SYNC_SUM, SYNC_COUNT, THREAD_CPU, HOLDS].into_iter();
     names.chain(LINKS.map(|(_, name)| name)).any(|name| line.starts_with(name))
 }
 
