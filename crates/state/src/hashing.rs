@@ -26,11 +26,26 @@ const ROOT: u8 = 8;
 const KEYED_HASH: u8 = 16;
 
 pub(crate) fn leaves(inputs: &[&Leaf]) -> Vec<[u8; 32]> {
-    hash_each(inputs, &IV, 0)
+    leaves_beside(inputs, [])
+}
+
+/// Meanwhile it brings into the cache where each digest is to go.
+pub(crate) fn leaves_beside<'a>(
+    inputs: &[&Leaf],
+    places: impl IntoIterator<Item = &'a [u8]>,
+) -> Vec<[u8; 32]> {
+    hash_each(inputs, places.into_iter(), &IV, 0)
 }
 
 pub(crate) fn nodes(inputs: &[&Children]) -> Vec<[u8; 32]> {
-    hash_each(inputs, &words_from_le_bytes_32(merkle::NODE_KEY), KEYED_HASH)
+    nodes_beside(inputs, [])
+}
+
+pub(crate) fn nodes_beside<'a>(
+    inputs: &[&Children],
+    places: impl IntoIterator<Item = &'a [u8]>,
+) -> Vec<[u8; 32]> {
+    hash_each(inputs, places.into_iter(), &words_from_le_bytes_32(merkle::NODE_KEY), KEYED_HASH)
 }
 
 /// The next level up in a [`merkle::Tree`].
@@ -41,13 +56,19 @@ pub(crate) fn parents(level: &[Digest]) -> Vec<Digest> {
     nodes(&inputs).into_iter().map(Digest).collect()
 }
 
-fn hash_each<const N: usize>(inputs: &[&[u8; N]], key: &[u32; 8], mode: u8) -> Vec<[u8; 32]> {
+fn hash_each<'a, const N: usize>(
+    inputs: &[&[u8; N]],
+    mut places: impl Iterator<Item = &'a [u8]>,
+    key: &[u32; 8],
+    mode: u8,
+) -> Vec<[u8; 32]> {
     let platform = Platform::detect();
     let mut digests = vec![[0; 32]; inputs.len()];
     let mut ahead = inputs.iter();
     ahead.by_ref().take(LANES).for_each(|input| prefetch(*input));
     for (batch, out) in inputs.chunks(LANES).zip(digests.chunks_mut(LANES)) {
         ahead.by_ref().take(LANES).for_each(|input| prefetch(*input));
+        places.by_ref().take(LANES).for_each(prefetch);
         let out = out.as_flattened_mut();
         platform.hash_many(
             batch,

@@ -167,6 +167,12 @@ impl Segment {
         &self.memory[level_start(level - 1)..].as_chunks().0[index]
     }
 
+    /// A node's digest with its siblings', or nothing for the root.
+    #[inline]
+    pub(crate) fn family(&self, level: usize, index: usize) -> &[u8] {
+        if level < HEIGHT { self.children(level + 1, index / ARITY) } else { &[] }
+    }
+
     #[inline]
     pub(crate) fn digest_mut(&mut self, level: usize, index: usize) -> &mut [u8; 32] {
         &mut self.memory[level_start(level)..].as_chunks_mut().0[index]
