@@ -26,6 +26,8 @@ use crate::setup::config::Execution;
 /// The fewest signatures that are worth another thread, and the most that are checked as one. Each share
 /// pays again for its signers' keys, and the least takes some 10 ms, which pass while the votes travel.
 const SHARE: std::ops::RangeInclusive<usize> = 1024..=4096;
+/// Less work than this is parsed by one thread, in a few milliseconds.
+const PARSED_ALONE: u64 = 1 << 20;
 /// The proof of a voting key takes about as long as this many.
 const SIGNATURES_IN_A_PAIRING: usize = 128;
 
@@ -35,6 +37,7 @@ pub(crate) struct SigVerify {
     checked: Condvar,
     helpers: Option<ThreadPool>,
     vectors: ed25519::Vectors,
+    /// What a lane may have uncommitted, and as much again for what has committed and waits for execution.
     max_lane_work: u64,
 }
 
@@ -82,7 +85,7 @@ impl SigVerify {
             checked: Condvar::new(),
             helpers: helpers.transpose()?,
             vectors: config.signature_vectors,
-            max_lane_work: genesis.parameters.max_lane_work,
+            max_lane_work: 2 * genesis.parameters.max_lane_work,
         })
     }
 
@@ -196,8 +199,14 @@ impl SigVerify {
         let mut table = self.table.lock();
         let suspect = Vec::from_iter(jobs.iter().map(|job| table.lane(job.batch.lane).suspect));
         drop(table);
-        let mut parsed: Vec<Vec<Envelope>> =
-            jobs.iter().map(|job| job.batch.open(job.protocol)).collect();
+        let open = |job: &Job| job.batch.open(job.protocol);
+        let work: u64 = jobs.iter().map(|job| job.batch.work()).sum();
+        let mut parsed: Vec<Vec<Envelope>> = match &self.helpers {
+            Some(helpers) if work >= PARSED_ALONE => {
+                helpers.install(|| jobs.par_iter().map(open).collect())
+            }
+            _ => jobs.iter().map(open).collect(),
+        };
         let trusted = parsed.iter().zip(&suspect).filter(|(_, suspect)| !**suspect);
         let all_good = self.all_well_signed(trusted.flat_map(|(envelopes, _)| envelopes));
         for ((job, envelopes), suspect) in jobs.iter().zip(&mut parsed).zip(suspect) {
