@@ -1,7 +1,7 @@
 //! Only a block that commits is charged to its lanes' credit, so no other may cost the disk for long.
 
 use tallyrun_consensus::Message;
-use tallyrun_protocol::Tip;
+use tallyrun_protocol::{Batch, Tip};
 
 use crate::stage::Stage;
 
@@ -46,4 +46,51 @@ fn a_leader_whose_other_block_commits_is_a_suspect_although_we_never_saw_it_prop
     let honest = (1..4).find(|&id| id != shown.author.0).unwrap();
     s.hear(honest, Message::Blocks { qc: Some(s.qc(&b11)), blocks: vec![b10, b11] });
     assert_eq!(s.suspects(), [shown.author.0]);
+}
+
+const HEAVY_BYTES: usize = 40 << 10;
+
+/// Lane 2 has a batch ordered, which earns it trust for two heavy ones.
+fn trusted_lane(s: &mut Stage) -> Tip {
+    let first = s.batch(2, Tip::START, vec![0; 2 * HEAVY_BYTES]);
+    s.hear(2, Message::Batch(first.clone()));
+    order(s, &first);
+    first.tip()
+}
+
+fn order(s: &mut Stage, batch: &Batch) {
+    s.tip = s.block_ordering(&s.tip, s.tip.view.0 + 1, std::slice::from_ref(batch));
+    s.propose(&s.tip.clone());
+    s.certify(&s.tip.clone());
+}
+
+/// Sends three heavy batches of lane 2 that no block orders, and says which reach the disk.
+fn logged_ahead(s: &mut Stage, mut tip: Tip) -> [bool; 3] {
+    let batches = [(); 3].map(|()| {
+        let batch = s.batch(2, tip, vec![1; HEAVY_BYTES]);
+        s.hear(2, Message::Batch(batch.clone()));
+        tip = batch.tip();
+        batch
+    });
+    // Its timeout syncs the log.
+    s.wait(s.status().timeout_ms);
+    batches.map(|batch| s.disk.batches.contains(&batch))
+}
+
+#[test]
+fn a_heavy_lane_is_logged_ahead_of_its_block_as_far_as_it_is_trusted() {
+    assert_eq!(logged_ahead(&mut Stage::new(), Tip::START), [false; 3]);
+    let mut s = Stage::new();
+    let tip = trusted_lane(&mut s);
+    assert_eq!(logged_ahead(&mut s, tip), [true, true, false]);
+}
+
+#[test]
+fn a_lane_that_has_had_a_fork_logged_is_logged_ahead_no_more() {
+    let mut s = Stage::new();
+    let tip = trusted_lane(&mut s);
+    let forks = [2, 3].map(|byte| s.batch(2, tip, vec![byte; HEAVY_BYTES]));
+    forks.iter().for_each(|fork| s.hear(2, Message::Batch(fork.clone())));
+    order(&mut s, &forks[1]);
+    assert_eq!(logged_ahead(&mut s, forks[1].tip()), [false; 3]);
 }
