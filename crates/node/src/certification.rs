@@ -84,7 +84,18 @@ impl ExecutedBlock {
     /// Waits until this block is certified, which it never is if this validator has diverged. Before the
     /// proof is given to anybody, it must be renewed if the block's epoch has ended.
     pub(crate) async fn proof(&self) -> CheckpointProof {
-        let CheckpointProof { links, certificate } = &**self.proof.wait().await;
+        self.own_part_of(self.proof.wait().await)
+    }
+
+    /// The same without waiting.
+    pub(crate) fn known_proof(&self) -> Option<CheckpointProof> {
+        self.proof.get().map(|shared| self.own_part_of(shared))
+    }
+
+    fn own_part_of(
+        &self,
+        CheckpointProof { links, certificate }: &CheckpointProof,
+    ) -> CheckpointProof {
         let link = |height| links[links.partition_point(|link| link.height < height)];
         let path = skip_list::path(certificate.checkpoint.height, self.checkpoint.height);
         let mut links = Vec::from_iter(path.map(link));

@@ -107,8 +107,8 @@ impl Metrics {
         self.disk_asked.lock().map_or(0, |asked| asked.elapsed().as_secs())
     }
 
-    pub(crate) fn hold_ended(&self, end: &'static str) {
-        self.holds.get_or_create(&[("end", end)]).inc();
+    pub(crate) fn holds_ended(&self, end: &'static str, count: u64) {
+        self.holds.get_or_create(&[("end", end)]).inc_by(count);
     }
 
     pub(crate) fn register(&self, page: &mut Registry) {

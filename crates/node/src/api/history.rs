@@ -60,6 +60,12 @@ pub(crate) async fn search(
     Ok(Search::NotFound)
 }
 
+/// Whether the index alone shows that a [`search`] would not find this envelope, which must be live.
+pub(crate) fn is_plainly_new(shared: &Shared, id: Digest, expiry: Timestamp) -> bool {
+    let candidates = shared.history.candidates(&id, window_start(shared, expiry));
+    candidates.is_ok_and(|heights| heights.is_empty())
+}
+
 /// Looks through all history for a notice that is filed under `id`, and that `look` finds in a block.
 pub(crate) async fn search_notices(
     caller: &Caller,
@@ -173,6 +179,11 @@ pub(crate) async fn proof(
     shared.certification.wait_for(|progress| progress.certified >= end.checkpoint.height).await;
     let checkpoint = block.checkpoint;
     off_thread(caller, move |shared| stored_proof(shared, &checkpoint)).await
+}
+
+/// The same, if that takes no wait and no look into the store.
+pub(crate) fn proof_at_hand(shared: &Shared, block: &ExecutedBlock) -> Option<CheckpointProof> {
+    block.known_proof().filter(|proof| shared.epochs.lock().newer_basis(proof).is_none())
 }
 
 /// A certified height, with the envelopes that reach `index` or beyond.

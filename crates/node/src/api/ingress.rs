@@ -13,23 +13,18 @@ use tallyrun_protocol::{
     api::{Code, Problem},
     ed25519,
 };
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
 use crate::{
     admission::{
         asker::Asker,
-        payers::payer_of,
         purpose::Purpose,
         refusal::{Reason, Refusal},
         room::{Load, NodeStatus},
         tickets::{Pending, Ticket},
     },
-    api::{history::Coverage, passes::Gate, shared::Shared},
-    clients::{
-        address::Address,
-        memory::Held,
-        problem::{RETRY_MS, refuse, retry},
-    },
+    api::{history::Coverage, inspector::Inspector, passes::Gate, shared::Shared},
+    clients::{address::Address, memory::Held, problem::refuse},
     mailbox::Input,
     runtime::clock,
 };
@@ -38,7 +33,7 @@ const MAX_WAITING: usize = 4_096;
 const MAX_GROUP: usize = 256;
 /// A signature in a group takes a fraction of its time alone. So the next group gets this long to gather, unless
 /// it is full. Only an envelope that closely follows another waits for that.
-const GATHERING: Duration = Duration::from_millis(3);
+const GATHERING: Duration = Duration::from_millis(8);
 /// About what a good signature takes to check alone. The sender's address pays it in advance.
 const SIGNATURE_TIME: Duration = Duration::from_micros(50);
 
@@ -47,7 +42,9 @@ pub(crate) struct Ingress {
     shared: Arc<Shared>,
     pub gate: Arc<Gate>,
     pub coverage: Arc<Coverage>,
-    queue: mpsc::Sender<Submission>,
+    /// It is bounded by `places`, of which each envelope in it has one.
+    queue: mpsc::UnboundedSender<Request>,
+    places: Arc<Semaphore>,
 }
 
 impl FromRef<Ingress> for Arc<Shared> {
@@ -56,24 +53,33 @@ impl FromRef<Ingress> for Arc<Shared> {
     }
 }
 
-struct Submission {
-    envelope: Envelope,
+/// The submissions that one client has made together.
+struct Request {
+    submissions: Vec<Submission>,
     purpose: Purpose,
-    asker: Asker,
-    ticket: Arc<Ticket>,
     /// Charged for a forgery here, because its client need not stay for the verdict.
     address: Arc<Address>,
-    /// For the same reason, the envelope's memory is charged while it waits here.
-    _held: Held,
-    verdict: oneshot::Sender<Result<(), Problem>>,
+    verdicts: oneshot::Sender<Vec<Verdict>>,
+    _places: OwnedSemaphorePermit,
 }
+
+struct Submission {
+    envelope: Envelope,
+    asker: Asker,
+    ticket: Arc<Ticket>,
+    /// Its client need not stay, so the envelope's memory is charged while it waits here.
+    _held: Held,
+}
+
+type Verdict = Result<(), Problem>;
 
 impl Ingress {
     /// Starts the ingress's task on the current runtime.
     pub(crate) fn open(shared: Arc<Shared>) -> Self {
-        let (queue, waiting) = mpsc::channel(MAX_WAITING);
+        let (queue, waiting) = mpsc::unbounded_channel();
         tokio::spawn(keep(shared.clone(), waiting));
-        Self { gate: Gate::new(shared.clone()), coverage: Arc::default(), shared, queue }
+        let places = Arc::new(Semaphore::new(MAX_WAITING));
+        Self { gate: Gate::new(shared.clone()), coverage: Arc::default(), shared, queue, places }
     }
 
     /// Puts the envelope into the lane unless it is already there, or says why not. The `voucher` is the
@@ -84,115 +90,147 @@ impl Ingress {
         (purpose, voucher): (Purpose, Option<Holder>),
         ticket: Arc<Ticket>,
         address: Arc<Address>,
-    ) -> Result<(), Problem> {
-        let payer = self.inspect(&envelope)?;
-        let asker = Asker::of(payer, voucher, &self.shared.registry.lock());
-        self.shared.has_a_lane()?;
-        // Now too, which spares the signature checks of what would be refused anyway.
-        let node_status = self.shared.node_status.lock().clone();
-        check_room(&self.shared, (&node_status, 0), &envelope, (asker, purpose))?;
-        let (verdict, answer) = oneshot::channel();
-        let full = || {
-            let message = "too many submissions are being checked".into();
-            count(&self.shared, Refusal { reason: Reason::Ingress, message })
+    ) -> Verdict {
+        self.admit_all(vec![(envelope, ticket)], (purpose, voucher), address).await.remove(0)
+    }
+
+    /// The same for several, with a verdict on each.
+    pub(crate) async fn admit_all(
+        &self,
+        envelopes: Vec<(Envelope, Arc<Ticket>)>,
+        (purpose, voucher): (Purpose, Option<Holder>),
+        address: Arc<Address>,
+    ) -> Vec<Verdict> {
+        let askers = self.check_cheaply(&envelopes, purpose, voucher);
+        let mut verdicts = Vec::with_capacity(envelopes.len());
+        let mut submissions = Vec::with_capacity(envelopes.len());
+        for ((envelope, ticket), asker) in envelopes.into_iter().zip(askers) {
+            let prepared = match asker {
+                Ok(asker) => self.prepare(envelope, asker, ticket, &address).await,
+                Err(refusal) => Err(refusal),
+            };
+            verdicts.push(prepared.map(|submission| submissions.push(submission)));
+        }
+        if submissions.is_empty() {
+            return verdicts;
+        }
+        let (sender, answer) = oneshot::channel();
+        let places = self.places.clone().try_acquire_many_owned(submissions.len() as u32);
+        let request =
+            |_places| Request { submissions, purpose, address, verdicts: sender, _places };
+        if let Ok(request) = places.map(request) {
+            self.queue.send(request).ok();
+        }
+        let mut given = answer.await.unwrap_or_default().into_iter();
+        for verdict in verdicts.iter_mut().filter(|verdict| verdict.is_ok()) {
+            *verdict = given.next().unwrap_or_else(|| Err(self.full()));
+        }
+        verdicts
+    }
+
+    /// Returns the asker of each.
+    fn check_cheaply(
+        &self,
+        envelopes: &[(Envelope, Arc<Ticket>)],
+        purpose: Purpose,
+        voucher: Option<Holder>,
+    ) -> Vec<Result<Asker, Problem>> {
+        let inspector = Inspector::new(&self.shared);
+        let has_a_lane = self.shared.has_a_lane();
+        let check = |(envelope, _): &(Envelope, _)| {
+            let asker = Asker::of(inspector.inspect(envelope)?, voucher, &inspector.registry);
+            has_a_lane.clone()?;
+            // Now too, which spares the signature checks of what would be refused anyway.
+            check_room(&self.shared, (&inspector.node_status, 0), envelope, (asker, purpose))?;
+            Ok(asker)
         };
+        envelopes.iter().map(check).collect()
+    }
+
+    async fn prepare(
+        &self,
+        envelope: Envelope,
+        asker: Asker,
+        ticket: Arc<Ticket>,
+        address: &Address,
+    ) -> Result<Submission, Problem> {
         let entries = &envelope.content().entries;
         let _held = address.hold(envelope.bytes().len() + size_of_val(entries.as_slice()))?;
         address.charge(SIGNATURE_TIME * envelope.claims().count() as u32);
         // A pairing would hold up all other submissions, so it waits in the address's own line.
         if envelope.credentials().next().is_some() {
-            check_alone(&envelope, &address).await?;
+            Box::pin(check_alone(&envelope, address)).await?;
         }
-        let submission = Submission { envelope, purpose, asker, ticket, address, _held, verdict };
-        self.queue.try_send(submission).map_err(|_| full())?;
-        answer.await.map_err(|_| full())?
+        Ok(Submission { envelope, asker, ticket, _held })
     }
 
-    /// The checks that cost nothing. Returns the payer.
-    pub(crate) fn inspect(&self, envelope: &Envelope) -> Result<Holder, Problem> {
-        let (Shared { genesis, registry, node_status, config, .. }, committee) =
-            (&*self.shared, self.shared.committee());
-        let content = envelope.content();
-        if content.network != committee.network() {
-            let message = format!("the envelope is not for this network, {}", committee.network());
-            return Err(refuse(Code::WrongNetwork, message));
-        }
-        let bounds = (genesis.parameters.horizon_ms, committee.record().parameters.max_skew_ms);
-        let now = node_status.lock().check_date(
-            content.expiry,
-            committee.record().time_at(clock::wall()),
-            bounds,
-            &config.admission,
-        )?;
-        let registry = registry.lock();
-        // By the executed state, since no block that is yet to take the envelope has an earlier version.
-        let needed = envelope.first_protocol();
-        let in_force = registry.epoch().protocol;
-        if needed > in_force {
-            let message = format!(
-                "the envelope needs protocol version {needed}, and the network uses {in_force}"
-            );
-            return Err(retry(Code::Malformed, message, RETRY_MS));
-        }
-        // A key that the ledger does not know authorises nothing, and is free to make. Yet every
-        // validator would have to check its signature.
-        if let Some(stranger) = content.signers.iter().find(|key| !registry.knows(key)) {
-            let message = format!("the signer {stranger} is not a party or a governor");
-            return Err(retry(Code::UnknownSigner, message, RETRY_MS));
-        }
-        payer_of(envelope, &registry, now)
+    fn full(&self) -> Problem {
+        let message = "too many submissions are being checked".into();
+        count(&self.shared, Refusal { reason: Reason::Ingress, message })
     }
 }
 
-async fn keep(shared: Arc<Shared>, mut waiting: mpsc::Receiver<Submission>) {
-    let (mut group, mut admitted_work) = (Vec::new(), 0);
-    while waiting.recv_many(&mut group, MAX_GROUP).await > 0 {
-        let envelopes = Vec::from_iter(group.iter().map(|submission| &submission.envelope));
-        let (well_signed, time) = clock::timed(|| {
-            ed25519::check_envelopes(
-                &envelopes,
-                shared.config.execution.signature_vectors,
-                rand::random(),
-            )
-        });
-        let forgeries = well_signed.iter().filter(|&&good| !good).count() as u32;
-        let node_status = shared.node_status.lock().clone();
-        let mut admitted = Vec::with_capacity(group.len());
-        for (submission, well_signed) in group.drain(..).zip(well_signed) {
-            let Submission { envelope, purpose, asker, ticket, address, _held, verdict } =
-                submission;
-            let outcome = if well_signed {
-                let on_its_way = admitted_work - node_status.submitted_work;
-                check_room(&shared, (&node_status, on_its_way), &envelope, (asker, purpose))
-            } else {
+async fn keep(shared: Arc<Shared>, mut waiting: mpsc::UnboundedReceiver<Request>) {
+    let mut admitted_work = 0;
+    while let Some(first) = waiting.recv().await {
+        let mut size = first.submissions.len();
+        let mut group = vec![first];
+        while size < MAX_GROUP
+            && let Ok(request) = waiting.try_recv()
+        {
+            size += request.submissions.len();
+            group.push(request);
+        }
+        judge(&shared, group, &mut admitted_work);
+        if size < MAX_GROUP {
+            tokio::time::sleep(GATHERING).await;
+        } else {
+            tokio::task::yield_now().await;
+        }
+    }
+}
+
+/// Checks the signatures of all together, and puts into the lane what has room there.
+fn judge(shared: &Shared, group: Vec<Request>, admitted_work: &mut u64) {
+    let submissions = group.iter().flat_map(|request| &request.submissions);
+    let envelopes = Vec::from_iter(submissions.map(|submission| &submission.envelope));
+    let vectors = shared.config.execution.signature_vectors;
+    let (well_signed, time) =
+        clock::timed(|| ed25519::check_envelopes(&envelopes, vectors, rand::random()));
+    let forgeries = well_signed.iter().filter(|&&good| !good).count() as u32;
+    let node_status = shared.node_status.lock().clone();
+    let mut admitted = Vec::with_capacity(well_signed.len());
+    let mut well_signed = well_signed.into_iter();
+    for Request { submissions, purpose, address, verdicts, .. } in group {
+        let admit = |(Submission { envelope, asker, ticket, .. }, is_well_signed): (_, bool)| {
+            if !is_well_signed {
                 // It takes many checks to find a forgery in a group, so the forgers pay for them all.
                 address.charge(time / forgeries);
-                Err(forged())
-            };
+                return Err(forged());
+            }
+            let on_its_way = *admitted_work - node_status.submitted_work;
+            check_room(shared, (&node_status, on_its_way), &envelope, (asker, purpose))?;
             let work = envelope.work();
             let pending =
                 Pending { load: load_of(&envelope, asker), expiry: envelope.content().expiry };
-            if outcome.is_ok() && ticket.admit(pending) {
+            if ticket.admit(pending) {
                 // Only here: neither a forgery nor a repeat uses up anything of the asker's.
                 if purpose == Purpose::Rescue {
                     shared.rescues.lock().spend(asker, work);
                 }
                 shared.credits.lock().spend(asker, work);
-                admitted_work += work;
+                *admitted_work += work;
                 admitted.push(envelope);
             }
-            // A client that has hung up can still ask for the envelope's fate.
-            let _ = verdict.send(outcome);
-        }
-        if !admitted.is_empty() {
-            shared.metrics.admitted_envelopes.inc_by(admitted.len() as u64);
-            shared.ordering.tell(Input::Submit(admitted, Instant::now()));
-        }
-        if waiting.len() < MAX_GROUP {
-            tokio::time::sleep(GATHERING).await;
-        } else {
-            tokio::task::yield_now().await;
-        }
+            Ok(())
+        };
+        let given = submissions.into_iter().zip(&mut well_signed).map(admit).collect();
+        // A client that has hung up can still ask for the envelope's fate.
+        let _ = verdicts.send(given);
+    }
+    if !admitted.is_empty() {
+        shared.metrics.admitted_envelopes.inc_by(admitted.len() as u64);
+        shared.ordering.tell(Input::Submit(admitted, Instant::now()));
     }
 }
 

@@ -79,6 +79,37 @@ async fn a_group_of_holds_reports_a_rescue_and_then_its_result() {
 }
 
 #[tokio::test]
+async fn the_holds_of_a_group_end_one_by_one_as_their_lead_orders_them() {
+    let network = Network::running(4).await;
+    let [first, left_out, second] = [1, 2, 3].map(|quantity| network.payment(quantity, 100_000));
+    let offers = [&first, &left_out, &second].map(|envelope| offer(envelope, 0));
+    let holding = reports(&network, 1, "submissions?hold=true&timeout_ms=60000", offers);
+    let leading = async {
+        for envelope in [&second, &first] {
+            let [said] = reports(&network, 0, "submissions", [offer(envelope, 0)]).await;
+            assert!(ends_with_result_of(&said, envelope));
+        }
+    };
+    let (said, ()) = tokio::join!(holding, leading);
+    assert!(ends_with_result_of(&said[0], &first) && ends_with_result_of(&said[2], &second));
+    assert!(ends_with_result_of(&said[1], &left_out) && said[1][0] == Ok(Fate::Pending));
+    assert!(!said.iter().flatten().any(|fate| matches!(fate, Ok(Fate::Committed(_)))));
+}
+
+#[tokio::test]
+async fn a_group_that_is_taken_but_not_ordered_in_its_time_is_pending() {
+    let mut network = Network::lay_out(4);
+    network.config(1).admission.max_commit_gap_ms = 60_000;
+    network.start_the_rest().await;
+    network.stop(2);
+    network.stop(3);
+    let offers = [1, 2].map(|quantity| offer(&network.payment(quantity, 100_000), 0));
+    for said in reports(&network, 1, "submissions?timeout_ms=200", offers).await {
+        assert_eq!(said, [Ok(Fate::Pending)]);
+    }
+}
+
+#[tokio::test]
 async fn no_age_makes_a_standby_admit_an_envelope_at_once() {
     let network = Network::running(4).await;
     let path =

@@ -11,12 +11,14 @@ use tokio::time::{Instant, timeout, timeout_at};
 use super::{
     Inquiry,
     refusals::{self, Answer, Custody, Finding},
+    standby::Standby,
 };
 use crate::{
     admission::purpose::Purpose,
     api::{
         history::{self, Search},
         ingress::Ingress,
+        inspector::Inspector,
     },
     certification::Progress,
     clients::problem::{RETRY_MS, retry},
@@ -43,6 +45,8 @@ pub(super) enum Offered {
     Rescued,
     /// It has been executed in history that this validator lacks.
     InAGap,
+    /// It has left the lane without a result.
+    Dropped,
 }
 
 // A validator may have 100,000 submissions open. So every step that is soon over is boxed, and takes no
@@ -57,13 +61,27 @@ impl Inquiry<'_> {
         Box::pin(self.screen(ingress, envelope)).await?;
         let offered = match role {
             Role::Lead => Box::pin(self.lead(ingress, envelope)).await,
-            Role::Standby { age_ms } => self.stand_by(ingress, envelope, age_ms).await,
+            Role::Standby { age_ms } => {
+                let standby = self.check_standby(envelope);
+                let standby =
+                    standby.map(|now| Standby::begin(self.shared, envelope, now, age_ms, None));
+                self.stand_by(ingress, envelope, standby).await
+            }
         };
+        self.conclude(offered, role).await
+    }
+
+    pub(super) async fn conclude(
+        &self,
+        offered: Result<Offered, Problem>,
+        role: Role,
+    ) -> Result<Fate, Problem> {
         let answer = match offered {
             Ok(Offered::UnderWay(search)) => self.follow(search).await,
             // At once, so that the client learns that its first choice has failed it.
             Ok(Offered::Rescued) => Ok(Fate::Pending),
             Ok(Offered::InAGap) => Box::pin(self.fate_without_place()).await,
+            Ok(Offered::Dropped) => self.tell(self.ticket.place.get().cloned()).await,
             Err(refusal) => Err(refusal),
         };
         let Err(refusal) = answer else { return answer };
@@ -126,7 +144,7 @@ impl Inquiry<'_> {
             Custody::Pending
         } else if !self.ticket.was_taken() {
             Custody::NeverTaken
-        } else if self.came_after_execution {
+        } else if self.ticket.came_after_execution {
             Custody::ExecutedBeforeRequest
         } else if self.ticket.place.initialized() {
             Custody::ExecutedSinceRequest
@@ -149,9 +167,8 @@ impl Inquiry<'_> {
     /// So before either is held against it, the blocks that are under way get a moment to be executed.
     async fn screen(&self, ingress: &Ingress, envelope: &Envelope) -> Result<(), Problem> {
         ingress.gate.screen(self.caller, envelope).await?;
-        if let Err(Problem { code: Code::UnknownSigner | Code::Suspended, .. }) =
-            ingress.inspect(envelope)
-        {
+        let inspected = Inspector::new(self.shared).inspect(envelope);
+        if let Err(Problem { code: Code::UnknownSigner | Code::Suspended, .. }) = inspected {
             let proposed = self.shared.node_status.lock().status.proposed;
             let executed = self.shared.certification.wait_for(|it| it.executed >= proposed);
             let _ = timeout_at(self.deadline.min(Instant::now() + PATIENCE), executed).await;
@@ -210,8 +227,7 @@ impl Inquiry<'_> {
         purpose: Purpose,
     ) -> Result<(), Problem> {
         // The pass is checked only for an admission, which few holds come to.
-        let check_pass = || ingress.gate.voucher(self.caller.pass.as_ref()?);
-        let voucher = *self.caller.voucher.get_or_init(check_pass);
+        let voucher = ingress.gate.voucher(self.caller);
         ingress
             .admit(
                 envelope.clone(),
