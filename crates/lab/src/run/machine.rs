@@ -29,6 +29,7 @@ use super::{
     findings::{Findings, Load},
     fleet::{Address, Fleet, Site},
     member::Member,
+    offices::Offices,
     plan::Plan,
     process::Usage,
     readback::Readback,
@@ -63,10 +64,7 @@ pub(crate) fn play(
 ) -> Result<Findings> {
     let cores = thread::available_parallelism()?.get();
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
-    // Signing each transaction by itself takes the members many cores. Yet more threads only contend.
-    let threads =
-        if plan.scenario.load.one_per_envelope { cores * 3 / 8 } else { (cores / 4).min(8) };
-    let runtime = runtime.worker_threads(threads.max(2)).enable_all().build()?;
+    let runtime = runtime.worker_threads((cores / 4).clamp(2, 8)).enable_all().build()?;
     let urls = Vec::from_iter(addresses.iter().map(Address::api_url));
     let findings = runtime.block_on(async {
         let mut run = Run::new(plan, genesis, urls, fleet.emulator.clone())?;
@@ -117,11 +115,15 @@ async fn conduct(
     part: Part,
 ) -> Result<Findings> {
     let (mut members, mut sending) = (Vec::new(), Vec::new());
+    let cores = thread::available_parallelism()?.get();
+    let offices = if run.plan.scenario.load.one_per_envelope { cores.div_ceil(2) } else { 0 };
+    let mut offices = Offices::open(offices, run.verifier.clone())?;
     for (id, arrivals) in part.members {
-        let member = Member::new(id, run.clone())?;
+        let (runtime, verifier) = offices.seat(id);
+        let member = Member::new(id, run.clone(), verifier)?;
         let client = member.client.clone();
-        tokio::spawn(async move { client.survey().await });
-        sending.push(tokio::spawn(member.clone().send_all(arrivals)));
+        runtime.spawn(async move { client.survey().await });
+        sending.push(runtime.spawn(member.clone().send_all(arrivals)));
         members.push(member);
     }
     let readers = Readers::new(run.clone(), members.clone());
