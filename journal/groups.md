@@ -37,8 +37,7 @@ A client draws standbys once for 200 ms of envelopes. Each says its age, which c
 That alone would have made rescues later. A hold waits for the execution of all that was proposed before it began, since it has not seen those batches, and one that arrives 200 ms late waits for one more block.
 So the standby keeps a hash of each envelope that it has seen in the last 250 ms, and the proposals of that time. Scanning the recent batches again for each group would have taken 2.5 million look-ups a second at 100,000 envelopes, under a lock that ordering needs.
 
-With a third lying, one group in 27 has only liars for standbys, where it was one envelope in 27. The share is the same, but it comes in lumps, which may raise the worst member's p99 in a short run. That has not been measured by itself,
-and the simulator's members still draw for each envelope.
+With a third lying, one group in 27 has only liars for standbys, where it was one envelope in 27. The share is the same, but it comes in lumps, which [raised the worst member's p99](bugs/e20-standbys-in-lumps.md). So a client shares standbys only while none is needed.
 
 ## Expired envelopes
 

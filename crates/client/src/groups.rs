@@ -22,7 +22,7 @@ use crate::{
 };
 
 /// The least time between two requests for one role at one validator, unless a group is full.
-const SPACING_MS: u64 = 10;
+const SPACING_MS: u64 = 20;
 /// A group is full at this. With one more envelope, that is half of what nginx takes by default.
 const FULL_BYTES: usize = 256 << 10;
 

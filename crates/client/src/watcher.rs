@@ -32,7 +32,9 @@ async fn watch(client: Client) {
         let tick = client.0.roster.lock().tick(client.0.ms());
         if tick.lead_fell_silent {
             tracing::info!("a validator has fallen silent, so its envelopes go to others too");
-            client.0.lead_fell_silent.notify_waiters();
+        }
+        if tick.lead_fell_silent || tick.lead_was_passed {
+            client.0.news_of_a_lead.notify_waiters();
         }
         // The policy waits for the outcome of each ping, so those outlive the watcher.
         for validator in tick.pings {

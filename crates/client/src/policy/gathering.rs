@@ -2,18 +2,38 @@
 
 use tallyrun_protocol::timing::HOLD_GROUP_MS;
 
+/// For this long after a rescue, each envelope draws its own standbys. Shared ones are as often all liars, or
+/// all far away, but then for a whole group at once, which decides the worst member's wait.
+const ALERT_MS: u64 = 30_000;
+
 #[derive(Default)]
-pub struct Gathering {
+pub(super) struct Gathering {
+    alert_until: u64,
+    /// When the latest group left whose envelopes had one lot.
+    last_shared: Option<u64>,
     /// When the latest group leaves, and its lot.
     latest: Option<(u64, u64)>,
 }
 
 impl Gathering {
+    pub(super) fn alert(&mut self, now: u64) {
+        self.alert_until = now + ALERT_MS;
+    }
+
+    /// Whether an envelope of that time may have had the lot of another.
+    pub(super) fn may_have_shared(&self, sent: u64) -> bool {
+        self.last_shared.is_some_and(|last| sent <= last)
+    }
+
     /// Returns when a new envelope's first holds leave, and its [lot](super::Terms::lot), which is `fresh_lot`
     /// if it begins a group. The first after a pause has nothing to wait for.
-    pub fn join(&mut self, fresh_lot: u64, now: u64) -> (u64, u64) {
+    pub(super) fn join(&mut self, fresh_lot: u64, now: u64) -> (u64, u64) {
         match self.latest {
-            Some(group @ (leaves, _)) if now < leaves => group,
+            Some((leaves, _)) if now < leaves.min(self.alert_until) => (leaves, fresh_lot),
+            Some(group @ (leaves, _)) if now < leaves => {
+                self.last_shared = Some(leaves);
+                group
+            }
             before => {
                 let group = *self.latest.insert((now + HOLD_GROUP_MS, fresh_lot));
                 let is_busy = before.is_some_and(|(left, _)| now < left + HOLD_GROUP_MS);

@@ -65,6 +65,12 @@ impl Replay {
                 self.named.insert(name.into(), (delivery, Vec::new()));
                 self.poll(name, None, now)
             }
+            ["lots", count] => {
+                let fresh = self.lots.by_ref().take(number(count) as usize);
+                BTreeSet::from_iter(fresh.map(|lot| self.roster.gather(lot, now).1))
+                    .len()
+                    .to_string()
+            }
             ["tick", name] => self.poll(name, None, now),
             ["reply", name, role, validator, ref answer @ ..] => {
                 let (delivery, asked) = self.named.get_mut(name).unwrap();
@@ -124,6 +130,7 @@ impl Replay {
                 for _ in 0..ticks.first().map_or(1, |ticks| number(ticks)) {
                     let tick = self.roster.tick(now);
                     said.extend(tick.lead_fell_silent.then(|| "silence".to_owned()));
+                    said.extend(tick.lead_was_passed.then(|| "passed".to_owned()));
                     said.extend(tick.pings.iter().map(|validator| format!("ping {validator}")));
                 }
                 said.join(", ")
