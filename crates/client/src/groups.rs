@@ -23,6 +23,9 @@ use crate::{
 
 /// The least time between two requests for one role at one validator, unless a group is full.
 const SPACING_MS: u64 = 20;
+/// An envelope that follows another within this goes in a group even by itself, since its result then takes no
+/// second request.
+const BUSY_MS: u64 = 50;
 /// A group is full at this. With one more envelope, that is half of what nginx takes by default.
 const FULL_BYTES: usize = 256 << 10;
 
@@ -41,6 +44,7 @@ struct Queue {
     is_scheduled: bool,
     /// No request leaves before this.
     next_ms: u64,
+    busy_until_ms: u64,
 }
 
 struct Waiting {
@@ -71,22 +75,23 @@ impl Client {
         let mut queue = self.queue(validator, role).lock();
         let now_ms = self.0.ms();
         let delay_ms = earliest_ms.max(queue.next_ms).saturating_sub(now_ms);
+        let is_busy = now_ms < mem::replace(&mut queue.busy_until_ms, now_ms + BUSY_MS);
         let is_first = !queue.is_scheduled;
         if is_first {
             queue.next_ms = now_ms + delay_ms + SPACING_MS;
-            if delay_ms == 0 {
+            if delay_ms == 0 && !is_busy {
                 return None;
             }
-            queue.is_scheduled = true;
+            queue.is_scheduled = delay_ms > 0;
         }
         let (listener, awaited) = oneshot::channel();
         queue.bytes += envelope.len();
         queue.waiting.push(Waiting { envelope: envelope.clone(), since_ms: now_ms, listener });
-        if queue.waiting.len() == MAX_ITEMS || queue.bytes >= FULL_BYTES {
+        if !queue.is_scheduled || queue.waiting.len() == MAX_ITEMS || queue.bytes >= FULL_BYTES {
             self.dispatch(validator, role, &mut queue);
         }
         drop(queue);
-        if is_first {
+        if is_first && delay_ms > 0 {
             let departure = Departure { client: self.clone(), validator, role };
             tokio::spawn(async move {
                 sleep(Duration::from_millis(delay_ms)).await;

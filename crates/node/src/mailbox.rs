@@ -1,6 +1,6 @@
 //! What the other threads tell the ordering thread.
 
-use std::{sync::Arc, time::Instant};
+use std::{iter, sync::Arc, time::Instant};
 
 use tallyrun_consensus::SyncId;
 use tallyrun_protocol::{Block, Checkpoint, Envelope, EpochChange, EpochRecord, LaneLimits};
@@ -11,17 +11,44 @@ use crate::{admission::lag::Transactions, setup::config::Config};
 /// Unbounded, but the ordering thread empties it at every wake-up, and the ingress sends no more than
 /// the lane has room for.
 #[derive(Clone)]
-pub(crate) struct Mailbox(mpsc::UnboundedSender<Input>);
+pub(crate) struct Mailbox {
+    inputs: mpsc::UnboundedSender<Input>,
+    admissions: mpsc::UnboundedSender<Input>,
+}
+
+/// The ordering thread's end.
+pub(crate) struct Inbox {
+    inputs: mpsc::UnboundedReceiver<Input>,
+    admissions: mpsc::UnboundedReceiver<Input>,
+}
 
 impl Mailbox {
-    pub(crate) fn new() -> (Self, mpsc::UnboundedReceiver<Input>) {
-        let (sender, receiver) = mpsc::unbounded_channel();
-        (Self(sender), receiver)
+    pub(crate) fn new() -> (Self, Inbox) {
+        let (inputs, admissions) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+        let inbox = Inbox { inputs: inputs.1, admissions: admissions.1 };
+        (Self { inputs: inputs.0, admissions: admissions.0 }, inbox)
     }
 
     pub(crate) fn tell(&self, input: Input) {
+        let queue =
+            if matches!(input, Input::Submit(..)) { &self.admissions } else { &self.inputs };
         // The ordering thread is gone only when the validator is stopping.
-        let _ = self.0.send(input);
+        let _ = queue.send(input);
+    }
+}
+
+impl Inbox {
+    /// While a `batch_is_gathering`, further envelopes are no reason to wake: they are taken before it is sealed.
+    pub(crate) async fn next(&mut self, batch_is_gathering: bool) -> Option<Input> {
+        tokio::select! {
+            biased;
+            input = self.inputs.recv() => input,
+            input = self.admissions.recv(), if !batch_is_gathering => input,
+        }
+    }
+
+    pub(crate) fn drain(&mut self) -> impl Iterator<Item = Input> {
+        iter::from_fn(|| self.inputs.try_recv().or_else(|_| self.admissions.try_recv()).ok())
     }
 }
 

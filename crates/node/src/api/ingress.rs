@@ -172,7 +172,11 @@ impl Ingress {
 
 async fn keep(shared: Arc<Shared>, mut waiting: mpsc::UnboundedReceiver<Request>) {
     let mut admitted_work = 0;
+    let mut next_group = Instant::now();
     while let Some(first) = waiting.recv().await {
+        if Instant::now() < next_group {
+            tokio::time::sleep_until(next_group.into()).await;
+        }
         let mut size = first.submissions.len();
         let mut group = vec![first];
         while size < MAX_GROUP
@@ -183,7 +187,7 @@ async fn keep(shared: Arc<Shared>, mut waiting: mpsc::UnboundedReceiver<Request>
         }
         judge(&shared, group, &mut admitted_work);
         if size < MAX_GROUP {
-            tokio::time::sleep(GATHERING).await;
+            next_group = Instant::now() + GATHERING;
         } else {
             tokio::task::yield_now().await;
         }

@@ -26,6 +26,10 @@ impl OwnLane {
         self.unsealed.push_back((envelope, at));
     }
 
+    pub(crate) fn has_unsealed(&self) -> bool {
+        !self.unsealed.is_empty()
+    }
+
     /// The batch's envelopes, if they are byte for byte what the ingress admitted. One that was
     /// sealed before this start is not.
     pub(crate) fn sealed(&mut self, batch: &Batch, now: Instant) -> Option<Vec<Envelope>> {
