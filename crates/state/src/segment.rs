@@ -4,6 +4,7 @@
 //! snapshot.
 
 mod encoding;
+mod preserved;
 
 use bytes::BytesMut;
 use foldhash::HashMap;
@@ -15,6 +16,7 @@ use tallyrun_protocol::record::{
 };
 use tallyrun_protocol::{Account, AssetId, Digest, Holding, PartyId};
 
+use self::preserved::Preserved;
 use crate::hashing::{self, Children, Leaf};
 use crate::memory::{Arena, prefetch};
 use crate::portfolio::{Portfolio, amount_among};
@@ -33,7 +35,7 @@ pub(crate) struct Segment {
     /// For the records that say [`MANY`].
     portfolios: HashMap<u16, Portfolio>,
     /// While a snapshot still needs this segment: the accounts that have changed, as they were.
-    preserved: Option<HashMap<u16, Image>>,
+    preserved: Option<Preserved>,
 }
 
 /// A copy of an account in the form in which it is stored, which is much quicker to take than an [`Account`].
@@ -144,15 +146,15 @@ impl Segment {
 
     /// Starts or stops keeping accounts as they are now.
     pub(crate) fn set_preserving(&mut self, preserving: bool) {
-        self.preserved = preserving.then(HashMap::default);
+        self.preserved = preserving.then(Preserved::new);
     }
 
     /// Must come before any change to the account.
     #[inline]
     pub(crate) fn preserve(&mut self, offset: u16) {
-        if self.preserved.as_ref().is_some_and(|preserved| !preserved.contains_key(&offset)) {
+        if self.preserved.as_ref().is_some_and(|preserved| preserved.lacks(offset)) {
             let image = self.image(offset);
-            self.preserved.get_or_insert_default().insert(offset, image);
+            self.preserved.get_or_insert_with(Preserved::new).add(offset, image);
         }
     }
 

@@ -22,7 +22,8 @@ const MAX_SLOT_BYTES: usize = 15;
 impl Segment {
     /// The first `len` accounts. If it is preserving they are as they were when that started, and it stops.
     pub(crate) fn encode(&mut self, len: usize) -> Vec<u8> {
-        let mut preserved = Vec::from_iter(self.preserved.take().unwrap_or_default());
+        let images = self.preserved.take().map(|preserved| preserved.images).unwrap_or_default();
+        let mut preserved = Vec::from_iter(images.iter().map(|(offset, image)| (*offset, image)));
         preserved.sort_unstable_by_key(|&(offset, _)| std::cmp::Reverse(offset));
         let (mut out, mut spare) = (vec![0; 16 * len], Vec::new());
         let mut end = 0;
