@@ -10,6 +10,9 @@ use crate::{Report, Store, Transaction, frontier, serial};
 
 /// Transactions of about a microsecond each that make it worth waking one more thread.
 const DEFAULT_GRAIN: NonZeroUsize = NonZeroUsize::new(400).unwrap();
+/// A long list is run in rounds of at least so many transactions for each thread, so that what one step
+/// has written or read is still in the cache for the next.
+const ROUND_PER_THREAD: usize = 5_000;
 
 /// Threads that sleep until there is a block to run. The caller's thread counts as one of them.
 pub struct Executor {
@@ -61,6 +64,24 @@ impl Engine for Executor {
     }
 
     fn execute<S: Store, T: Transaction<S>>(
+        &self,
+        store: &mut S,
+        transactions: &[T],
+    ) -> Report<T::Failure> {
+        let each = transactions.len() / self.threads();
+        let rounds = (each / self.grain.get().max(ROUND_PER_THREAD)).max(1);
+        let mut whole = Report { results: Vec::new(), reruns: 0 };
+        for round in transactions.chunks(transactions.len().div_ceil(rounds).max(1)) {
+            let report = self.execute_round(store, round);
+            whole.results.extend(report.results);
+            whole.reruns += report.reruns;
+        }
+        whole
+    }
+}
+
+impl Executor {
+    fn execute_round<S: Store, T: Transaction<S>>(
         &self,
         store: &mut S,
         transactions: &[T],

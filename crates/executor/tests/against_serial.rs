@@ -166,6 +166,18 @@ fn a_chain_of_payments_settles_without_reruns() {
 }
 
 #[test]
+fn each_round_of_a_long_list_sees_what_the_last_has_left() {
+    let steps = |n: u64| match n % 7 {
+        0 => [Step::Sweep(0, 1)],
+        1..=3 => [Step::Credit(0, 1)],
+        _ => [Step::Debit(1, 2)],
+    };
+    let programs: Vec<_> = (0..35_001).map(|n| program(steps(n))).collect();
+    let report = compare(&eager(2), &counters([]), &programs);
+    assert!(report.reruns > 0 && report.results.iter().any(Result::is_err));
+}
+
+#[test]
 fn only_the_sweeps_that_read_a_changed_counter_run_again() {
     let programs =
         [Step::Sweep(0, 1), Step::Sweep(1, 2), Step::Sweep(3, 4)].map(|step| program([step]));
