@@ -127,6 +127,9 @@ does not have was measured on one of those.
 | [What the fixes cost](cost-of-the-fixes.md) | Little where validators have cores to spare, and seconds where they have none. |
 | [Crash points](crash-points.md) | Kill a validator before each system call, because random kills miss the bad moments. |
 | [The first version's figures](first-version.md) | Every run of the first version, the bad ones too. |
+| [The figures up to 0.3.0](figures-until-0.3.md) | Three versions on separate machines and on one, with each kind of liar. |
+| [0.4.0 on separate machines](separate-machines.md) | The questions that one machine could not answer, and every run. |
+| [Long runs of the tests](past-test-runs.md) | Which seeds ran, what caught each weakened rule, and the first version's bugs. |
 | [The baseline](baseline.md) | Comparing with the first working commit showed that thread priorities had made things worse. |
 
 ## Decisions that have been replaced

@@ -3,7 +3,7 @@
 **The problem.** In the first version a result took three rounds of signatures after a block was proposed: the votes on
 the block, the votes on its child, which committed it, and then the endorsements of what executing it came to. Across
 continents each round is a large part of a member's wait. In [a ten-minute
-run](../docs/performance.md#where-the-time-and-the-cpu-go) the last one took 178 ms on average, while the execution
+run](figures-until-0.3.md#where-the-time-and-the-cpu-go) the last one took 178 ms on average, while the execution
 before it took 9.
 
 **The answer.** A validator executes a block as soon as it has voted for it, shows the effects to nobody, and endorses

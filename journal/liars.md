@@ -82,7 +82,7 @@ A fine for frames that do not decode would have silenced this liar, but not the 
 
 ## A home that was wrongly blamed
 
-After heavy loss each client had blamed about 9 of 16 honest validators, its home among them, and trust in the home then grew from one envelope for 7 s. We took that for the miss of `bad-day` in its calms, which [has not gone](../docs/performance.md#other-faults). The home's
+After heavy loss each client had blamed about 9 of 16 honest validators, its home among them, and trust in the home then grew from one envelope for 7 s. We took that for the miss of `bad-day` in its calms, which [has not gone](figures-until-0.3.md#other-faults). The home's
 first success now restores all of its trust. We did not forgive everybody once more than f are avoided: liars can get themselves avoided at will, and would so send a member back to its lying home.
 
 ## Sitters

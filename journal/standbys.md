@@ -91,5 +91,5 @@ at the standby, which is charged to the client's address. A validator that sees 
 of it, which [quotas and credits](quotas.md#bytes-that-nobody-pays-for) had to allow for.
 
 This page has no measurement of its own: none of the old client against the new on one network, and none of the holds'
-CPU, or of needless rescues in a healthy or an overloaded network. [Testing](../docs/testing.md#real-processes) has the
+CPU, or of needless rescues in a healthy or an overloaded network. [Another page](past-test-runs.md#real-processes) has the
 runs against liars.

@@ -117,4 +117,4 @@ Three smaller things came out of reading slow seeds.
   for any good block took the p99 against flooders from 1,846 and 1,954 ms to 1,592 and 1,621 (in runs of 30 s).
 
 What the liars' own members paid is in [the client's page](client-failover.md), and the runs on real
-processes are in [Testing](../docs/testing.md#real-processes).
+processes are in [another page](past-test-runs.md#real-processes).
