@@ -29,13 +29,14 @@ The concealers lose because a higher QC no longer restarts the timers of a leade
 |---|---|---|
 | Who may decline a turn | Only one that is starting | Also one that is far behind. In a prototype the adversary put an honest validator behind, and wrote 7 blocks of 10. |
 | How its first turn is known | It states it, and it only rises | Inferring it from a probe, a request or a first vote. Validators disagreed, and the adversary split honest views within 300 seeds. |
+| How many may decline | Any number, each for just what rule 6 forbids it | At most f, which was [C52](bugs/c52-start-on-a-fast-network.md). |
 | A beat from another epoch | A sign of life, and no more | Counting its view. Two of the prototype's 1,600 seeds missed the 5 s. |
 | One that is two epochs behind | Its messages do not keep it from being quiet | Away whenever its last message was that old. One stray message then split an honest leader's view, in 2 seeds of 3,000. |
 | The deputies' order | Sixteen draws from one hash of the view, then all seats | The rotation from a drawn place. It needs a hash for each validator or a cache, and whoever follows a run of the dead in it gets all their turns. |
 | A suspect | It is away, also as the view's own leader | Failing its turn so that it is benched. That is the seven timeouts of `false-certifier`. |
 | Who owes a turn for a concealed QC | The view's own leader, and no deputy may then lead for it | The block's author, as before. By reading: a faulty leader can have its view given up while an honest deputy's block gets a QC, and so bench that deputy. |
 | Split votes | Counted with the silent and the timed out, in the one rule for a view that lacks voters | A rule of their own, which misses a split of 60 to 7 while 33 are dead. |
-| A leader that times out without a proposal | Still fails its view at once | We expected this to go. It still happens when more than f start together, since none is then excused. |
+| A leader that times out without a proposal | Still fails its view at once | We expected this to go. It still happens when all who could lead have declined. |
 | A parked block that gets a QC | Admitted at once | Fetching it again, which costs a round trip to whoever still hears the leader. |
 
 [The first deputies](rules-of-liveness.md#dead-leaders-in-a-row) timed out on a silent leader while others voted for its deputy. These wait to see whether the leader has died, and admit only one validator's block.
@@ -44,7 +45,6 @@ The concealers lose because a higher QC no longer restarts the timers of a leade
 
 - An idle validator sends a beat between two blocks. Under load there are next to none.
 - One that is heard but cannot lead, and has not restarted, now misses a turn and is benched. Being absent used to spare it.
-- f liars that decline for ever keep an honest start from being excused. It may then miss a turn, as it could before.
 
 ## The tests
 

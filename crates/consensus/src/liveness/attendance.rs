@@ -6,6 +6,9 @@ use tallyrun_protocol::{Committee, ValidatorId, View};
 
 use super::peers::Peers;
 
+/// So many views after the last that rule 6 closes, a validator may propose on any parent.
+pub(crate) const FIRST_TURN_AFTER: u64 = 3;
+
 pub(crate) struct Attendance {
     max_faulty: usize,
     /// By seat. It holds for at most f.
@@ -34,7 +37,7 @@ impl Attendance {
     /// Whether rule 6 may well keep somebody out of this view.
     pub(crate) fn has_starter(&self, view: View) -> bool {
         self.began_with_starter && view <= View(2)
-            || self.first_turns.iter().any(|&first_turn| first_turn > view + 2)
+            || self.first_turns.iter().any(|&first_turn| first_turn >= view + FIRST_TURN_AFTER)
     }
 
     /// Finds those from whom nothing has come for `quiet_ms`. Returns whether they have changed.
@@ -60,14 +63,12 @@ impl Attendance {
         self.first_turns[validator.index()]
     }
 
-    pub(crate) fn decline_before(&mut self, validator: ValidatorId, first_turn: View) {
-        self.first_turns[validator.index()] = first_turn.max(self.first_turn(validator));
+    /// The last view that it has said it sits out.
+    pub(crate) fn closed(&self, validator: ValidatorId) -> View {
+        View(self.first_turn(validator).0.saturating_sub(FIRST_TURN_AFTER))
     }
 
-    /// When more than f start together, none is excused, or the liars alone might be left to lead.
-    pub(crate) fn is_excused(&self, validator: ValidatorId, view: View) -> bool {
-        let declines = |first_turn: &&View| **first_turn > view;
-        self.first_turn(validator) > view
-            && self.first_turns.iter().filter(declines).count() <= self.max_faulty
+    pub(crate) fn decline_before(&mut self, validator: ValidatorId, first_turn: View) {
+        self.first_turns[validator.index()] = first_turn.max(self.first_turn(validator));
     }
 }

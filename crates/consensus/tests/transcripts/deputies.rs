@@ -112,22 +112,68 @@ fn nobody_is_passed_over_if_more_than_f_fall_quiet_together() {
 }
 
 #[test]
-fn a_declined_turn_is_never_taken_back_and_more_than_f_are_not_excused() {
+fn a_declined_turn_is_never_taken_back() {
     let (mut s, [leader, deputy, _]) = in_view_10();
     s.hear(leader.author.0, beat(10));
     assert_eq!(s.status().leaders[0], leader.author);
     s.hear(leader.author.0, beat(11));
     s.hear(leader.author.0, beat(9));
     assert_eq!(s.status().leaders[0], deputy.author);
+}
+
+#[test]
+fn a_start_is_passed_over_however_many_others_decline_too() {
+    let (mut s, [_, deputy, _]) = in_view_10();
     (1..10).filter(|&id| id != deputy.author.0).for_each(|id| s.hear(id, beat(11)));
-    assert_eq!(s.status().leaders[0], leader.author);
+    assert_eq!(s.status().leaders[0], deputy.author);
+}
+
+/// A first turn of 13 closes the views up to 10. No early block for view 11 can be on the block of view 9.
+#[test]
+fn after_a_failed_view_a_start_is_passed_over_only_in_the_views_that_are_closed_to_it() {
+    for (first_turn, is_passed_over) in [(13, false), (14, true)] {
+        let (mut s, _) = in_view_10();
+        let leader = s.block(&s.tip, 11).author;
+        s.hear(leader.0, beat(first_turn));
+        s.show(1, s.certificates(&s.tip, Some(10)));
+        assert_eq!(s.status().leaders[0] != leader, is_passed_over);
+    }
+}
+
+#[test]
+fn a_view_that_more_than_f_sit_out_is_left_without_waiting_for_all_their_timeouts() {
+    let (mut s, [leader, ..]) = in_view_10();
+    s.propose(&leader);
+    let starters = Vec::from_iter((1..10).filter(|&id| id != leader.author.0));
+    starters[..3].iter().for_each(|&id| s.hear(id, beat(13)));
+    s.hear(starters[0], s.timeout(starters[0], 10, &s.tip));
+    s.hear(starters[3], beat(12));
+    assert_eq!(s.timeout_reasons(), []);
+    s.hear(starters[3], beat(13));
+    assert_eq!(s.timeout_reasons(), [TimeoutReason::Joined]);
+}
+
+#[test]
+fn one_that_has_just_missed_a_turn_leads_none_of_the_views_that_were_fixed_before() {
+    let (mut s, [b10, ..]) = in_view_10();
+    let again = b10.schedule.next[0];
+    let b10 = altered(&b10, |block| block.schedule.next[1] = again);
+    s.hear(1, Message::Blocks { blocks: vec![b10.clone()], qc: Some(s.qc(&b10)) });
+    assert_eq!(s.status().leaders[0], again);
+    s.show(1, s.certificates(&b10, Some(11)));
+    assert_ne!(s.status().leaders[0], again);
+    let b12 = altered(&s.block(&b10, 12), |block| block.schedule.next[0] = again);
+    s.hear(1, Message::Blocks { blocks: vec![b12.clone()], qc: Some(s.qc(&b12)) });
+    assert_eq!(s.status().scheduled, Some(again));
+    assert_ne!(s.status().leaders[0], again);
 }
 
 #[test]
 fn a_start_declines_four_views_ahead_and_says_so_until_they_have_passed() {
     let mut s = Stage::starting();
-    s.wait(BEAT_MS);
     assert_eq!(beats(&s), [12]);
+    s.wait(BEAT_MS);
+    assert_eq!(beats(&s), [12, 12]);
     let mut s = s.joined();
     for (view, expected) in [(10, &[12][..]), (11, &[12]), (12, &[])] {
         s.transcript();

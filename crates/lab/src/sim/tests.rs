@@ -12,7 +12,6 @@ use super::{
 };
 
 #[test]
-#[should_panic(expected = "known issue C52")]
 fn a_validator_that_starts_late_is_not_benched_in_a_new_network() {
     let mut benched = Vec::new();
     for delay_ms in [2, 80] {
@@ -30,5 +29,5 @@ fn a_validator_that_starts_late_is_not_benched_in_a_new_network() {
             }
         }
     }
-    assert_eq!(benched, [], "known issue C52");
+    assert_eq!(benched, []);
 }
