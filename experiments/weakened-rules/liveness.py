@@ -33,6 +33,8 @@ RULES = {
     "no deputy for a turn that is owed": (DEPUTIES, "self.peers[scheduled].owes_turn", "SAME && !WEAK"),
     "one that has proposed is not away": (DEPUTIES, "block.parent == parent.id()", "SAME && !WEAK"),
     "at most f are quiet": (ATTENDANCE, "was_quiet || may_add", "SAME || WEAK"),
+    "admit no suspect's block": (DEPUTIES, "!self.is_suspect(id)", "(WEAK || SAME)"),
+    "no deputy once a suspect is benched": (DEPUTIES, "self.is_suspect(scheduled)", "SAME && !WEAK"),
     "decline at once": (DEPUTIES, "else if is_news", "SAME && !WEAK"),
     "decline no more than rule 6 forbids": (DEPUTIES, "view <= closed", "SAME || WEAK"),
     "leave a view that more than f sit out": (VIEWS, "view <= self.attendance.closed(id)", "SAME && !WEAK"),

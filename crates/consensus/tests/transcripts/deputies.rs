@@ -205,6 +205,28 @@ fn suspects_and_flooders_are_passed_over_as_leaders_and_as_deputies() {
     assert!(has_voted_for(&s, &second));
 }
 
+/// An accomplice passes it on, or a validator that has restarted and forgotten the suspicion.
+#[test]
+fn a_suspect_s_block_that_another_passes_on_does_not_fail_its_deputy_s_view() {
+    let (mut s, [leader, deputy, second]) = in_view_10();
+    s.hear(leader.author.0, Message::Batch(s.batch(0, Tip::START, "not its lane")));
+    s.propose(&deputy);
+    s.hear(second.author.0, s.proposal(&leader, s.certificates(&s.tip, None)));
+    assert!(has_voted_for(&s, &deputy));
+    assert_eq!(s.timeout_reasons(), []);
+}
+
+#[test]
+fn once_a_suspect_has_missed_a_turn_those_of_other_suspects_are_given_up_at_once() {
+    let (mut s, [b10, ..]) = in_view_10();
+    for suspect in [b10.author, b10.schedule.next[0]] {
+        s.hear(suspect.0, Message::Batch(s.batch(0, Tip::START, "not its lane")));
+    }
+    assert_eq!(s.timeout_reasons(), []);
+    s.show(b10.schedule.next[1].0, s.certificates(&s.tip, Some(10)));
+    assert_eq!(s.timeout_reasons(), [TimeoutReason::LeaderSuspect]);
+}
+
 /// The leader is last heard just too early to show that it lived to be called.
 #[test]
 fn a_deputy_gets_a_round_trip_to_propose_and_the_view_no_longer_a_limit() {
