@@ -45,8 +45,7 @@ a parcel of two or three shards needs a whole one more, unless it waits for the 
 
 **One product of pairings.** An endorsement rides with the next vote. If the same turn completes both quorums, one product checks both, in 1.2 ms where two took 2.3. Neither waits for the other. With injected
 delays that happened for two blocks in five, since each frame has a jitter of its own. In 94% of those, a quorum had signed both, which saves another Miller loop. The weight is a hash, and not a secret, so that the core stays deterministic.
-**It is not in the product yet,** although all figures of new builds on this page have it. With it every seed of the simulator plays differently, and seed 97 of `--epochs --growth --whole-machines`
-then met a fault elsewhere: a validator suspected a laggard that had asked for a lane of a later epoch. It is `joint-pairing` in [`experiments/cpu`](../experiments/cpu).
+With it every seed of the simulator plays differently, and seed 97 of `--epochs --growth --whole-machines` then met a fault elsewhere, which is C53 in [the list of bugs](bugs/README.md).
 
 ## The roofline, and what is left
 

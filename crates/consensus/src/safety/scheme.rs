@@ -12,6 +12,11 @@ pub trait SignatureScheme: Send {
 
     /// Whether the signers all exist and all signed `digest`.
     fn verifies(&self, digest: &Digest, aggregate: &Aggregate) -> bool;
+
+    /// The same for two, which may take less time together.
+    fn both_verify(&self, sums: [(&Digest, &Aggregate); 2]) -> bool {
+        sums.into_iter().all(|(digest, aggregate)| self.verifies(digest, aggregate))
+    }
 }
 
 pub struct Bls {
@@ -29,6 +34,10 @@ impl SignatureScheme for Bls {
     }
 
     fn verifies(&self, digest: &Digest, aggregate: &Aggregate) -> bool {
-        self.committee.verifies(digest, aggregate)
+        self.committee.verifies_at_once((digest, aggregate), None)
+    }
+
+    fn both_verify(&self, [first, second]: [(&Digest, &Aggregate); 2]) -> bool {
+        self.committee.verifies_at_once(first, Some(second))
     }
 }

@@ -122,6 +122,23 @@ impl Verifier {
         Ok(Verified(StateCertificate { checkpoint, quorum }))
     }
 
+    /// Both for little more than the price of one. If either sum is bad, it cannot tell which.
+    pub(crate) fn form_qc_and_state(
+        &self,
+        (view, block, votes): (View, Digest, &[Signed]),
+        (checkpoint, endorsements): (Checkpoint, &[Signed]),
+    ) -> Option<(Verified<Qc>, Verified<StateCertificate>)> {
+        assert!(votes.len().min(endorsements.len()) >= self.committee.quorum());
+        let qc = Qc { view, block, quorum: self.add(votes)? };
+        let state = StateCertificate { checkpoint, quorum: self.add(endorsements)? };
+        let [voted, endorsed] = [qc.statement(), checkpoint.statement()]
+            .map(|statement| self.committee.digest(statement));
+        let are_good = self.are_validators(&qc.quorum)
+            && self.are_validators(&state.quorum)
+            && self.scheme.both_verify([(&voted, &qc.quorum), (&endorsed, &state.quorum)]);
+        are_good.then_some((Verified(qc), Verified(state)))
+    }
+
     /// `timeouts` are grouped by the view of the signers' highest QC, in rising order.
     pub fn form_tc(
         &self,
@@ -147,11 +164,17 @@ impl Verifier {
         statement: Statement,
         signed: &[Signed],
     ) -> Result<Aggregate, Spoiled> {
-        let (signers, signatures): (Vec<_>, Vec<_>) = signed.iter().copied().unzip();
-        (self.scheme.sum(&signatures))
-            .map(|signature| Aggregate { signers: signers.into_iter().collect(), signature })
+        self.add(signed)
             .filter(|sum| self.verifies(statement, sum))
             .ok_or_else(|| Spoiled(statement, signed.to_vec()))
+    }
+
+    fn add(&self, signed: &[Signed]) -> Option<Aggregate> {
+        let (signers, signatures): (Vec<_>, Vec<_>) = signed.iter().copied().unzip();
+        Some(Aggregate {
+            signers: signers.into_iter().collect(),
+            signature: self.scheme.sum(&signatures)?,
+        })
     }
 
     fn quorum(&self, statement: Statement, quorum: &Aggregate) -> Result<(), Misbehaviour> {
@@ -163,9 +186,13 @@ impl Verifier {
 
     fn verifies(&self, statement: Statement, aggregate: &Aggregate) -> bool {
         self.pairings.set(self.pairings() + 1);
+        self.are_validators(aggregate)
+            && self.scheme.verifies(&self.committee.digest(statement), aggregate)
+    }
+
+    fn are_validators(&self, aggregate: &Aggregate) -> bool {
         let validators = self.committee.validators().filter(|&id| aggregate.signers.contains(id));
         validators.count() == aggregate.signers.count()
-            && self.scheme.verifies(&self.committee.digest(statement), aggregate)
     }
 }
 
