@@ -188,6 +188,7 @@ The table has the worst first. The number in an id only counts, and its letter s
 | [C51](c51-starting-voter-hides-the-need-for-a-suspect.md) | While a validator was starting, each view that needed a suspect's vote ran to its limit | fixed |
 | [C53](c53-fetching-ahead-makes-a-suspect.md) | Fetching ahead across epochs could make an honest validator a suspect | fixed |
 | [C52](c52-start-on-a-fast-network.md) | On a fast network, a validator that starts just before its turn is benched | fixed |
+| [C56](c56-unsealed-backlog.md) | With small lanes, an outage left a backlog of three times its bound | fixed |
 | [C55](c55-suspects-of-some.md) | Leaders that only some validators suspect cost twice as much as before deputies | fixed |
 | [C54](c54-views-lost-beside-a-mute-leader.md) | Beside a mute leader, a restart at the end of an epoch can take over 5 s | fixed |
 | [C50](c50-governors-wait-for-a-false-date.md) | The simulator's governors waited for the date of an abandoned block | fixed |
