@@ -82,6 +82,7 @@ fn the_turns_of_the_dead_are_shared_evenly_and_the_benched_get_none() {
     let committee = Committee::new(&genesis).unwrap();
     let parent = altered(&genesis_block(&genesis, &committee), |block| {
         block.schedule.benched = vec![ValidatorId(99)];
+        block.schedule.next = [0, 1].map(ValidatorId);
     });
     let mut turns = [0; 100];
     for view in (0..6_600).map(View) {
@@ -90,6 +91,17 @@ fn the_turns_of_the_dead_are_shared_evenly_and_the_benched_get_none() {
     }
     assert!(turns[33..99].iter().all(|count| (60..140).contains(count)), "{turns:?}");
     assert_eq!(turns[99], 0);
+}
+
+#[test]
+fn the_leader_of_the_next_view_is_not_the_first_deputy_in_this_one() {
+    let genesis = development::genesis(5, 0, Timestamp(0));
+    let committee = Committee::new(&genesis).unwrap();
+    let parent = genesis_block(&genesis, &committee);
+    for view in (0..100).map(View) {
+        let deputy = leader_election::deputies(&committee, &parent, view).next().unwrap();
+        assert!(!parent.schedule.next.contains(&deputy));
+    }
 }
 
 /// Extra turns for the first who led would be many turns for slow liars, if those happen to come first.
