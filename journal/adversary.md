@@ -5,7 +5,7 @@ script. People who read the code then found three attacks that no script had tri
 design that was tested in the same way would have had the same kind of holes.
 
 **The answer.** The simulator has an adversary that knows no attack. It draws strategies from a few generic moves, measures
-the harm against [the stated bounds](../docs/protocol.md#the-bounds), and varies what did most. It finds the core of all three
+the harm against [the stated bounds](../docs/liveness.md#the-bounds), and varies what did most. It finds the core of all three
 attacks in the old code. In the new code it found four ways to make an honest turn fail or its results late, and one bound
 that was wrong. [Testing](../docs/testing.md#the-adversary) says how to run it.
 

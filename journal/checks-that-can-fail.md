@@ -98,7 +98,7 @@ expected failure. Where a seed is named, the old limit was put back and run. The
 
 | Check | What had moved | Verdict | Why, or by what test |
 |---|---|---|---|
-| The adversary: results after an honest view | Δ became 2Δ, with more after a fetch or a timeout | Replaced | The old limit left out steps of the protocol. Without each of the three allowances a search fails: seeds 234, 182 and 7. The new one is exactly [the stated bound](../docs/protocol.md#the-bounds). It is not as tight, and [one fetch can hide 6Δ](adversary.md#a-bound-that-was-widened) |
+| The adversary: results after an honest view | Δ became 2Δ, with more after a fetch or a timeout | Replaced | The old limit left out steps of the protocol. Without each of the three allowances a search fails: seeds 234, 182 and 7. The new one is exactly [the stated bound](../docs/liveness.md#the-bounds). It is not as tight, and [one fetch can hide 6Δ](adversary.md#a-bound-that-was-widened) |
 | The same, in a congestion | 8Δ for a request, even if none was made | Strict in part, and replaced | It applies only after a fetch again. On a full line a request is repeated after 8Δ by rule, so 2Δ fails seed 203 |
 | The adversary: a batch's wait in a congestion | 2Δ became 2Δ and 5 s | Misses: K20 | `a_congestion_makes_no_batch_wait_longer` |
 | The adversary: a lane's share | It followed the product's own limit | Strict | It is `max_block_work / n` |

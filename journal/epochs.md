@@ -6,7 +6,7 @@ agree on which of them certifies a height, while either may be restarting from a
 
 **The answer.** An epoch ends at a block that everybody can recognise without executing it, and a fresh ordering core goes on
 from that block as if it were a genesis. Every signature names its epoch. Rules 1 to 7 and their proof are untouched, and
-[three more](../docs/protocol.md#epochs) cover the boundary. It arrived in 12b1df4.
+[three more](../docs/reconfiguration.md) cover the boundary. It arrived in 12b1df4.
 
 ## The options
 

@@ -52,7 +52,7 @@ could never endorse that block at all.
 
 We expected one honest leader to be always enough for a commit now. [The adversary](adversary.md) showed that to be
 wrong. A validator that times out in the next view before it has executed the block endorses nothing early, and liars
-can arrange that. So [the bound](../docs/protocol.md#the-bounds) is still two honest views in a row.
+can arrange that. So [the bound](../docs/liveness.md#the-bounds) is still two honest views in a row.
 
 ## Checking the rule
 

@@ -9,7 +9,7 @@ at most f were faulty.
 **Cause.** Rule 6 takes its quorum from the epoch on the disk, and faults are counted in the present one. The node linked only with the
 old epoch's seats, and asked for later epochs only while nothing committed. Its own chain did commit.
 
-**Fix.** [Rule 11](../../docs/protocol.md#epochs), and [three defences](../../docs/protocol.md#old-disks-across-epochs) for a key that is as old as the disk.
+**Fix.** [Rule 11](../../docs/reconfiguration.md), and [three defences](../../docs/reconfiguration.md#old-disks-across-epochs) for a key that is as old as the disk.
 
 - Every proof of an epoch is synced to a folder beside the key before anything is signed in that epoch. We keep all the proofs and not only the last
   checkpoint: the node then knows the newcomers' keys and addresses too, needs nobody to start, and rule 9 does the rest.

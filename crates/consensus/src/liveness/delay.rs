@@ -33,11 +33,11 @@ impl Delay {
         self.configured_ms
     }
 
-    /// Failed views stretch it by half at most.
+    /// Failed views add a backoff of at most half.
     pub(crate) fn ms(&self) -> u64 {
-        let stretch = self.fruitless.saturating_sub(FREE_FAILURES).min(4).pow(2);
+        let backoff = self.fruitless.saturating_sub(FREE_FAILURES).min(4).pow(2);
         let measured_ms = self.measured_ms();
-        (measured_ms + measured_ms * stretch / 32).min(MAX_DELAY_MS)
+        (measured_ms + measured_ms * backoff / 32).min(MAX_DELAY_MS)
     }
 
     /// One way may well take a little more than half of the round trip.
