@@ -18,7 +18,7 @@ That left seed 375 at the edge, in which the liar led one view as a deputy and t
 |---|---|---|---|
 | Before | 2 | 9 | over 5,000 ms |
 | With the first two changes | 0, and 1 in two nearby builds | 6 | 4,540 ms |
-| With all three | 0 | | @@ ms |
+| With all three | 0 | | 4,560 ms |
 
 **What is left.** A start counts among the f, so a start beside f liars is one fault too many. A liar that neither votes nor declines can still make those views last until their leaders give up.
 And nobody is benched for the third failed view in a row, for an epoch's first views, or for those after its closing block. A mute leader that falls there gets another turn.

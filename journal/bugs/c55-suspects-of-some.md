@@ -21,8 +21,8 @@ Also, a suspect's block was admitted if anybody else passed it on. Its author th
 | and no suspect ever gets a deputy | 2,436 | 1,861 | 2,823 |
 | or none once a suspect is benched | 2,830 | 1,629 | 3,361 |
 | or none once anybody is benched, which also failed a seed of `sim-mute-leaders` | 2,811 | | 3,036 |
-| or none once a suspect is benched or has just missed its turn, which was taken | @@ |
+| or none once a suspect is benched or has just missed its turn, which was taken | 2,775 | | 3,241 |
 
-**Tests.** `a_suspect_s_block_that_another_passes_on_does_not_fail_its_deputy_s_view` and `once_a_suspect_has_been_benched_the_turns_of_other_suspects_are_given_up_at_once`.
+**Tests.** `a_suspect_s_block_that_another_passes_on_does_not_fail_its_deputy_s_view` and `once_a_suspect_has_missed_a_turn_those_of_other_suspects_are_given_up_at_once`.
 
 **Cost.** While a suspect is benched, each other one that is heard fails one view, of one message delay.
