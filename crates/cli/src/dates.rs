@@ -39,6 +39,12 @@ fn day_or_time(text: &str) -> Result<SettlementDate> {
     }
 }
 
+/// A bare date begins at midnight, UTC.
+pub(crate) fn beginning(text: &str) -> Result<Timestamp> {
+    let (SettlementDate::Day(time) | SettlementDate::Exactly(time)) = day_or_time(text)?;
+    Ok(time)
+}
+
 /// A bare date lasts to its end, UTC.
 pub(crate) fn deadline(text: &str) -> Result<Timestamp> {
     Ok(text.parse::<SettlementDate>()?.end())

@@ -17,6 +17,7 @@ mod export;
 mod files;
 mod govern;
 mod instructions;
+mod iso;
 mod key;
 mod keys;
 mod linked;
@@ -89,6 +90,9 @@ enum Command {
     Verify(verify::Args),
     Export(export::Args),
     Entitlements(entitlements::Args),
+    /// Write ISO 20022 advices and statements from the export. `submit` takes instructions
+    #[command(subcommand)]
+    Iso(iso::Command),
     Settler(settler::Args),
     Pass(pass::Args),
     /// Make and inspect secret keys
@@ -152,6 +156,7 @@ fn run(command: Command, output: Output) -> Result<Exit> {
         Command::Verify(args) => block_on(verify::run(args, output)),
         Command::Entitlements(args) => block_on(entitlements::run(args, output)),
         Command::Export(args) => block_on(export::run(args, output)),
+        Command::Iso(command) => block_on(iso::run(command, output)),
         Command::Settler(args) => block_on(settler::run(args, output)),
         Command::Pass(args) => pass::run(args, output),
         Command::Keys(command) => keys::run(command, output),

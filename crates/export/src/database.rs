@@ -105,6 +105,13 @@ impl Connection {
         sql.batch_execute(SETTINGS).await?;
         Ok(sql)
     }
+
+    /// All that is asked from now on is of one moment, and in one transaction.
+    pub(crate) async fn into_snapshot(self) -> Result<Client, Error> {
+        let settings = SETTINGS.replace("READ COMMITTED", "REPEATABLE READ, READ ONLY");
+        self.0.batch_execute(&format!("BEGIN; {settings}")).await?;
+        Ok(self.0)
+    }
 }
 
 /// Runs `COPY target FROM STDIN`. `write` appends one item's rows in PostgreSQL's text format.

@@ -3,7 +3,7 @@
 use tallyrun_protocol::{AccountId, AssetId, Digest, Height, Timestamp};
 use tokio_postgres::Row;
 
-use crate::{Database, Error, cells::Time, database::bigint, migration::FORMAT};
+use crate::{Database, Error, cells::Time, database::bigint, reading::Progress};
 
 const HOLDINGS: &str = "
     SELECT account, amount::text FROM balances_at($2::text::timestamptz)
@@ -53,19 +53,7 @@ impl Database {
     ) -> Result<Register, Error> {
         let mut connection = self.connect().await.map_err(Error::Unreachable)?;
         let sql = connection.transaction().await?;
-        if sql.query_one("SELECT to_regclass('progress') IS NULL", &[]).await?.try_get(0)? {
-            return Err(Error::NotExported);
-        }
-        let progress =
-            sql.query_one("SELECT network, format, height, checkpoint FROM progress", &[]).await?;
-        if parsed::<Digest>(&progress, 0)? != network {
-            return Err(Error::OtherNetwork);
-        }
-        match progress.try_get(1)? {
-            FORMAT => {}
-            ..FORMAT => return Err(Error::NotExported),
-            later => return Err(Error::LaterFormat(later)),
-        }
+        let Progress { height, checkpoint, .. } = Progress::read(sql.client(), network).await?;
         let asset = bigint(asset.0);
         let time = Time(time).to_string();
         let is_too_early = "SELECT $1::text::timestamptz < opening_time FROM progress";
@@ -85,8 +73,8 @@ impl Database {
         let holdings = sql.query(HOLDINGS, &[&asset, &time]).await?;
         let debts = sql.query(DEBTS, &[&asset, &time]).await?;
         Ok(Register {
-            height: Height(progress.try_get::<_, i64>(2)?.cast_unsigned()),
-            checkpoint: parsed(&progress, 3)?,
+            height,
+            checkpoint,
             holdings: holdings.into_iter().map(holding).collect::<Result<_, Error>>()?,
             debts: debts.into_iter().map(debt).collect::<Result<_, Error>>()?,
         })

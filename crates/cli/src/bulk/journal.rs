@@ -22,11 +22,16 @@ use tallyrun_protocol::{
     CertifiedResult, Digest, Envelope, Epoch, Epochs, ExpiryStatement, Timestamp,
 };
 
+use super::folder::Message;
 use crate::files;
 
 pub(crate) const EXTENSION: &str = "journal";
 
+/// That of a folder is within it, so that no copy or move of the folder leaves it behind.
 pub(crate) fn beside(file: &Path) -> PathBuf {
+    if file.is_dir() {
+        return file.join(format!(".{EXTENSION}"));
+    }
     file.with_added_extension(EXTENSION)
 }
 
@@ -46,8 +51,16 @@ pub(crate) fn may_have_paid(file: &Path) -> bool {
     let path = beside(file);
     let Ok(journal) = File::open(&path) else { return path.exists() };
     let mut events = serde_json::Deserializer::from_reader(BufReader::new(journal)).into_iter();
-    events
-        .any(|event| !matches!(event, Ok(Event::Begun { .. } | Event::Ended(_) | Event::Unsent(_))))
+    events.any(|event| {
+        !matches!(
+            event,
+            Ok(Event::Begun { .. }
+                | Event::Ended(_)
+                | Event::Unsent(_)
+                | Event::Failed(_)
+                | Event::Taken(_))
+        )
+    })
 }
 
 /// The error for a journal that was begun for other bytes, or in another network.
@@ -73,6 +86,8 @@ pub(crate) enum Event {
         network: Digest,
         file: Digest,
     },
+    /// Only a folder's journal has these.
+    Taken(Vec<Message>),
     Signed(#[serde(with = "hex")] Vec<u8>),
     Certified(Box<CertifiedResult>),
     Expired(Vec<ExpiryStatement>),
@@ -148,6 +163,7 @@ impl Log {
 
 pub(crate) struct Journal {
     log: Arc<Mutex<Log>>,
+    pub messages: Vec<Message>,
     /// The results of the rows from the first on, an envelope at a time.
     pub certified: Vec<CertifiedResult>,
     /// Where among those each round but the first begins.
@@ -191,6 +207,7 @@ impl Journal {
             log,
             certified,
             later_rounds: Vec::new(),
+            messages: Vec::new(),
             confirmed: 0,
             confirmed_in: None,
             in_doubt: None,
@@ -258,6 +275,10 @@ impl Journal {
             }
             Event::Failed(results) => {
                 self.failed.push(results);
+                return Ok(());
+            }
+            Event::Taken(messages) => {
+                self.messages.extend(messages);
                 return Ok(());
             }
             Event::Again {} => {

@@ -43,11 +43,28 @@ pub(super) struct RowResult {
     has_failed: bool,
 }
 
+impl RowResult {
+    /// Of a message that was never a row.
+    pub(super) fn refused(reference: Reference) -> Self {
+        Self {
+            reference,
+            result: "refused".into(),
+            now: "refused".into(),
+            has_failed: true,
+            ..Self::default()
+        }
+    }
+
+    pub(super) fn unsent() -> Self {
+        Self { result: "unsent".into(), now: "unsent".into(), ..Self::default() }
+    }
+}
+
 /// Where the results of `file` go. Whatever is there will be removed.
 pub(super) fn path(file: &Path, given: Option<&Path>, begun: Option<&Journal>) -> Result<PathBuf> {
     let path = given.map_or_else(|| unshared_path(file, begun), |given| Ok(given.into()))?;
     let is_file = fs::canonicalize(&path).ok() == Some(fs::canonicalize(file)?);
-    let is_journal = path.extension().is_some_and(|extension| extension == journal::EXTENSION);
+    let is_journal = path.to_string_lossy().ends_with(&format!(".{}", journal::EXTENSION));
     ensure!(
         !is_file && !is_journal && !journal::beside(&path).exists(),
         "{} is a bulk file or a journal; give --results another file",
@@ -120,8 +137,7 @@ impl Report {
     /// The results of a first run are fresh, so it asks nothing.
     pub(super) async fn learn_the_present(
         &mut self,
-        entries: impl Iterator<Item = Result<Entry>>,
-        journal: &Journal,
+        rows: impl Iterator<Item = Result<(Entry, Fate)>>,
         session: &Session,
     ) -> Result<()> {
         if self.is_first_run {
@@ -131,8 +147,8 @@ impl Report {
             self.present.give_up();
             return Ok(());
         }
-        for (entry, fate) in entries.zip(journal.fates()) {
-            if let (entry, Fate::Certified { outcome, height, .. }) = (entry?, fate) {
+        for row in rows {
+            if let (entry, Fate::Certified { outcome, height, .. }) = row? {
                 self.present.watch(&entry, outcome, height);
             }
         }
@@ -171,14 +187,22 @@ impl Report {
         row
     }
 
-    pub(super) fn add(&mut self, mut row: RowResult) -> Result<()> {
+    pub(super) fn add(&mut self, row: RowResult) -> Result<()> {
+        let row = self.counted(row);
+        Ok(self.csv.serialize(row)?)
+    }
+
+    pub(super) fn add_with(&mut self, row: RowResult, more_columns: impl Serialize) -> Result<()> {
+        let row = self.counted(row);
+        Ok(self.csv.serialize((row, more_columns))?)
+    }
+
+    fn counted(&mut self, row: RowResult) -> RowResult {
         self.rows += 1;
         self.failures += usize::from(row.has_failed);
-        row.row = self.rows;
-        self.csv.serialize(&row)?;
-        *self.counts.entry(row.result).or_default() += 1;
-        *self.counts_now.entry(row.now).or_default() += 1;
-        Ok(())
+        *self.counts.entry(row.result.clone()).or_default() += 1;
+        *self.counts_now.entry(row.now.clone()).or_default() += 1;
+        RowResult { row: self.rows, ..row }
     }
 
     pub(super) fn finish(self, journal: &mut Journal, output: Output) -> Result<Exit> {

@@ -119,24 +119,41 @@ struct Page {
     next: Option<String>,
 }
 
+/// Shows `take` one after another, until it declines one. Returns the height of the first page, and the place of
+/// the first that was not taken.
+pub(crate) async fn visit(
+    member: PartyId,
+    whose: Whose,
+    mut from: Place,
+    session: &Session,
+    mut take: impl FnMut(&PendingSide) -> bool,
+) -> Result<(Height, Option<Place>)> {
+    let mut height = Height(u64::MAX);
+    for _ in 0..MOST_PAGES {
+        let page = session.client.pending_page(member, whose, from, session.timeout).await?;
+        height = height.min(page.height);
+        if let Some(side) = page.list.iter().find(|side| !take(side)) {
+            return Ok((height, Some((side.height, side.index))));
+        }
+        let Some(last) = page.list.get(PendingInstruction::PAGE - 1) else {
+            return Ok((height, None));
+        };
+        from = (last.height, last.index + 1);
+    }
+    Ok((height, Some(from)))
+}
+
 impl Search<'_> {
     async fn run(&self, whose: Whose, session: &Session) -> Result<Found> {
-        let mut from = self.args.from.unwrap_or_default();
-        let mut found = Found { height: Height(u64::MAX), sides: Vec::new(), next: None };
-        for _ in 0..MOST_PAGES {
-            let page =
-                session.client.pending_page(self.member, whose, from, session.timeout).await?;
-            found.height = found.height.min(page.height);
-            for side in page.list.iter().filter(|side| self.fits(side)) {
-                if found.sides.len() == self.args.limit as usize {
-                    return Ok(Found { next: Some((side.height, side.index)), ..found });
-                }
-                found.sides.push(*side);
-            }
-            let Some(last) = page.list.get(PendingInstruction::PAGE - 1) else { return Ok(found) };
-            from = (last.height, last.index + 1);
-        }
-        Ok(Found { next: Some(from), ..found })
+        let mut sides = Vec::new();
+        let take = |side: &PendingSide| {
+            let has_room = sides.len() < self.args.limit as usize;
+            sides.extend((has_room && self.fits(side)).then_some(*side));
+            has_room || !self.fits(side)
+        };
+        let (height, next) =
+            visit(self.member, whose, self.args.from.unwrap_or_default(), session, take).await?;
+        Ok(Found { height, sides, next })
     }
 
     fn fits(&self, PendingSide { instruction, reference, .. }: &PendingSide) -> bool {

@@ -1,0 +1,60 @@
+//! Two systems round one price differently. The second side may take the amount that is already pending.
+//!
+//! That amount is one validator's word. A lie can move it no further than the member has allowed.
+
+use std::collections::HashMap;
+
+use anyhow::{Context, Result};
+use tallyrun_iso20022::trade_id;
+use tallyrun_protocol::{
+    AssetId, DatedInstruction, Digest,
+    api::{PendingSide, Whose},
+};
+
+use super::{
+    instructing::{Slot, slot},
+    terms::Terms,
+};
+use crate::{assets::Assets, instructions::list, session::Session};
+
+/// From words such as `USD=0.05`.
+pub(super) fn parse(words: &[String], assets: &Assets) -> Result<HashMap<AssetId, u64>> {
+    let parse = |word: &String| {
+        let (currency, amount) = word.split_once('=').context("write it as USD=0.05")?;
+        let unit = assets.unit(currency)?;
+        anyhow::Ok((unit.asset, unit.amount(amount)?))
+    };
+    words.iter().map(|word| parse(word).context("--tolerance")).collect()
+}
+
+/// The counterparties' amounts that these instructions are to take, by the ids that they have as they are written.
+pub(super) async fn amounts(
+    terms: &[Terms],
+    tolerances: &HashMap<AssetId, u64>,
+    session: &Session,
+) -> Result<HashMap<Digest, u64>> {
+    let mut by_member = HashMap::<_, HashMap<Slot, &DatedInstruction>>::new();
+    for side in terms.iter().flatten().filter(|side| side.instruction.cash > 0) {
+        if tolerances.contains_key(&side.dated.currency)
+            && trade_id::common_id(&side.instruction.trade).is_some()
+        {
+            by_member.entry(side.instruction.member).or_default().entry(slot(side)).or_insert(side);
+        }
+    }
+    let mut amounts = HashMap::new();
+    for (member, own) in by_member {
+        let compare = |PendingSide { instruction: other, .. }: &PendingSide| {
+            let slot = (member, other.member, other.trade);
+            if let Some(&DatedInstruction { instruction, dated }) = own.get(&slot)
+                && other.cash > 0
+                && instruction.cash.abs_diff(other.cash) <= tolerances[&dated.currency]
+            {
+                amounts.insert(own[&slot].id(), other.cash);
+            }
+            true
+        };
+        let listed = list::visit(member, Whose::Others, Default::default(), session, compare).await;
+        listed.context("cannot list the counterparties' amounts")?;
+    }
+    Ok(amounts)
+}

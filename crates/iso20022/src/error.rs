@@ -1,0 +1,24 @@
+//! Why messages could not be written.
+
+use std::{io, path::PathBuf};
+
+use tallyrun_client::ReadError;
+use tallyrun_protocol::{AccountId, Height};
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Export(#[from] tallyrun_export::Error),
+    #[error("cannot use the folder {}: {}", .0.display(), .1)]
+    Folder(PathBuf, io::Error),
+    #[error(
+        "the export is at height {export}, and this folder has been told of height {told}; let the export catch up"
+    )]
+    Behind { export: Height, told: Height },
+    #[error("cannot find out the time of the export's last block: {0}")]
+    Time(ReadError),
+    #[error("{0}")]
+    Period(String),
+    #[error("account {0} is not one of the member's")]
+    Account(AccountId),
+}

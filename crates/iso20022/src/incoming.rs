@@ -1,0 +1,164 @@
+//! What a member's message asks for, in the message's own words.
+//!
+//! Each element is read, or is known to be a mere remark, or gets the message refused. So no condition is dropped
+//! without a word.
+
+mod cancellation;
+mod fields;
+mod instruction;
+#[cfg(test)]
+mod tests;
+
+use std::fmt::Display;
+
+use roxmltree::{Document, Node, ParsingOptions};
+use serde::{Deserialize, Serialize};
+use tallyrun_protocol::Reference;
+
+use self::fields::Fields;
+pub use self::{
+    cancellation::CancellationRequest,
+    instruction::{Payment, SettlementInstruction, When},
+};
+
+/// A message with every element filled in is under a tenth of this.
+pub const MAX_BYTES: usize = 256 << 10;
+/// Counted before parsing, since the parser recurses into each element.
+const MAX_TAGS: usize = 2_000;
+const MAX_ATTRIBUTES: usize = 1_000;
+const NAMESPACE: &str = "urn:iso:std:iso:20022:tech:xsd:";
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Request {
+    Instruct(Box<SettlementInstruction>),
+    Cancel(CancellationRequest),
+}
+
+/// What an answer is about: the instruction with this `TxId`, or the request to cancel it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Subject {
+    Instruction(Reference),
+    Cancellation(Reference),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{text}")]
+pub struct Reason {
+    /// One of the standard's codes for a rejection.
+    pub code: String,
+    pub text: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Refusal {
+    /// If that much could be read.
+    pub subject: Option<Subject>,
+    pub reason: Reason,
+}
+
+impl Reason {
+    pub fn new(code: &str, text: impl Display) -> Self {
+        Self { code: code.into(), text: format!("{:.600}", text.to_string()) }
+    }
+
+    pub fn other(text: impl Display) -> Self {
+        Self::new("OTHR", text)
+    }
+}
+
+impl From<Reason> for Refusal {
+    fn from(reason: Reason) -> Self {
+        Self { subject: None, reason }
+    }
+}
+
+impl Subject {
+    pub fn reference(self) -> Reference {
+        let (Self::Instruction(reference) | Self::Cancellation(reference)) = self;
+        reference
+    }
+
+    fn refused(self, reason: Reason) -> Refusal {
+        Refusal { subject: Some(self), reason }
+    }
+}
+
+impl Request {
+    /// One `Document`, alone or within any wrapper, with or without a business header.
+    pub fn parse(bytes: &[u8]) -> Result<Self, Refusal> {
+        let text = decode(bytes)?;
+        let options = ParsingOptions { allow_dtd: false, ..ParsingOptions::default() };
+        let tree = Document::parse_with_options(&text, options).map_err(|error| match error {
+            roxmltree::Error::DtdDetected => {
+                Reason::other("it has a DTD, which ISO 20022 does not allow")
+            }
+            error => Reason::other(format!("it is not well-formed XML: {error}")),
+        })?;
+        let (name, body) = message(&tree)?;
+        let version =
+            |family| name.strip_prefix(family).and_then(|number: &str| number.parse::<u8>().ok());
+        let request = match body.tag_name().name() {
+            "SctiesSttlmTxInstr" if version("sese.023.001.") >= Some(9) => {
+                Self::Instruct(SettlementInstruction::read(Fields::of(body)?)?.into())
+            }
+            "SctiesTxCxlReq" if version("sese.020.001.") >= Some(6) => {
+                Self::Cancel(CancellationRequest::read(Fields::of(body)?)?)
+            }
+            _ => Err(Reason::other(format!(
+                "it is a `{name:.40}`, and only sese.023.001.09, sese.020.001.06 and their later versions are taken"
+            )))?,
+        };
+        let says_copy = |node: Node| node.has_tag_name("CpyDplct") && node.text() != Some("DUPL");
+        if tree.descendants().any(says_copy) {
+            return Err(
+                Reason::other("CpyDplct: it is a copy, which is only for information").into()
+            );
+        }
+        Ok(request)
+    }
+
+    pub fn subject(&self) -> Subject {
+        match self {
+            Self::Instruct(instruction) => Subject::Instruction(instruction.reference),
+            Self::Cancel(request) => Subject::Cancellation(request.reference),
+        }
+    }
+}
+
+fn decode(bytes: &[u8]) -> Result<std::borrow::Cow<'_, str>, Reason> {
+    if bytes.len() > MAX_BYTES {
+        return Err(Reason::other(format!("it has over {} KiB", MAX_BYTES >> 10)));
+    }
+    let (text, _, is_damaged) = encoding_rs::UTF_8.decode(bytes);
+    if is_damaged {
+        return Err(Reason::other("it is neither UTF-8 nor UTF-16 with a byte order mark"));
+    }
+    let count = |wanted| text.bytes().filter(|&byte| byte == wanted).count();
+    if count(b'<') > MAX_TAGS || count(b'=') > MAX_ATTRIBUTES {
+        return Err(Reason::other(format!(
+            "it has over {MAX_TAGS} tags or {MAX_ATTRIBUTES} attributes"
+        )));
+    }
+    Ok(text)
+}
+
+/// Its name, such as `sese.023.001.11`, and the one element within its `Document`.
+fn message<'a>(tree: &'a Document) -> Result<(&'a str, Node<'a, 'a>), Reason> {
+    let documents = Vec::from_iter(tree.descendants().filter(|node| node.has_tag_name("Document")));
+    let [document] = documents[..] else {
+        return Err(Reason::other(format!(
+            "it has {} `Document`s; put one into each file",
+            documents.len()
+        )));
+    };
+    let namespace = document.tag_name().namespace();
+    let name = namespace.and_then(|namespace| namespace.strip_prefix(NAMESPACE));
+    let name = name.ok_or_else(|| {
+        Reason::other(format!("its `Document` is in no namespace under {NAMESPACE}"))
+    })?;
+    match Vec::from_iter(document.children().filter(Node::is_element))[..] {
+        [body] if body.tag_name().namespace() == namespace => Ok((name, body)),
+        _ => Err(Reason::other("its `Document` must hold one message")),
+    }
+}

@@ -1,0 +1,103 @@
+use tallyrun_protocol::{Side, Timestamp};
+
+use super::*;
+
+const SALE: &str = include_str!("../../samples/sese.023.xml");
+const CANCELLATION: &str = include_str!("../../samples/sese.020.xml");
+
+fn parse(text: &str) -> Result<Request, Refusal> {
+    Request::parse(text.as_bytes())
+}
+
+fn before(tag: &str, added: &str) -> String {
+    SALE.replacen(tag, &format!("{added}{tag}"), 1)
+}
+
+fn wrapped(header: &str) -> String {
+    let header = format!("<BizMsg><AppHdr xmlns='{NAMESPACE}head.001.001.03'>{header}</AppHdr>");
+    before("<Document", &header) + "</BizMsg>"
+}
+
+#[test]
+fn the_samples_say_what_they_seem_to() {
+    let Ok(Request::Instruct(sale)) = parse(SALE) else { panic!() };
+    assert_eq!((sale.side, &*sale.quantity, &*sale.account), (Side::Deliver, "1000", "100"));
+    assert_eq!(sale.payment, Some(Payment { amount: "420000.01".into(), currency: "USD".into() }));
+    assert_eq!(sale.trade_date, Timestamp(1_803_859_200_000));
+    assert_eq!(sale.settlement, When::Day(Timestamp(1_803_945_600_000)));
+    assert_eq!(sale.counterparty_names, ["birch"]);
+    assert_eq!(parse(CANCELLATION).unwrap().subject(), Subject::Cancellation(sale.reference));
+}
+
+#[test]
+fn the_forms_in_which_programs_write_a_message_say_the_same() {
+    let (_, body) = SALE.split_once('\n').unwrap();
+    for form in [
+        format!("\u{feff}{}", SALE.replace('\n', "\r\n")),
+        body.replace('<', "<s:").replace("<s:/", "</s:").replace("xmlns", "xmlns:s"),
+        SALE.replace("001.11", "001.09"),
+        SALE.replace("001.11", "001.13"),
+        SALE.replace(">1000<", "> +01000.000 <"),
+        SALE.replace(">1000<", ">1<!-- thousand -->0<![CDATA[0]]>&#48;<"),
+        SALE.replace("03-02<", "03-02+01:00<"),
+        SALE.replace("<Dt>2027-03-01</Dt>", "<DtTm>2027-03-01T23:30:00-05:00</DtTm>"),
+        before("<SctiesTxTp>", "<HldInd><Ind>false</Ind></HldInd>"),
+        before("</SttlmParams>", "<PrtlSttlmInd>PART</PrtlSttlmInd>"),
+        before("</SttlmTpAndAddtlParams>", "<CmonId>NONREF</CmonId>"),
+        before("</FinInstrmId>", "<Desc>Äpfel</Desc>"),
+        before("<Pty1>", "<Dpstry><Id><AnyBIC>DTCYUS33</AnyBIC></Id></Dpstry>"),
+        wrapped("<CpyDplct>DUPL</CpyDplct>"),
+    ] {
+        assert_ne!(form, SALE);
+        assert_eq!(parse(&form), parse(SALE), "{form}");
+    }
+    let utf16 = Vec::from_iter(format!("\u{feff}{body}").encode_utf16().flat_map(u16::to_be_bytes));
+    assert_eq!(Request::parse(&utf16), parse(SALE));
+}
+
+#[test]
+fn what_is_wrong_or_would_not_be_honoured_is_refused_by_its_path() {
+    for (form, code, words) in [
+        (before("<SctiesTxTp>", "<HldInd><Ind>true</Ind></HldInd>"), "OTHR", "HldInd/Ind: `true`"),
+        (before("<TradDtls>", "<Lnkgs><PrcgPos><Cd>WITH</Cd></PrcgPos></Lnkgs>"), "OTHR", "`WITH`"),
+        (before("</SttlmParams>", "<PrtlSttlmInd>PARQ</PrtlSttlmInd>"), "OTHR", "`PARQ`"),
+        (before("</SttlmParams>", "<OfALaterVersion/>"), "OTHR", "SttlmParams/OfALaterVersion"),
+        (before("</Qty>", "<Unit>5</Unit>"), "OTHR", "Unit: it is given twice"),
+        (before("</Qty>", "<FaceAmt>5</FaceAmt>"), "OTHR", "FaceAmt: this is not honoured"),
+        (before("</Pty1>", "<LEI>FOR8UP27PHTHYVLBNG31</LEI>"), "ICAG", "check digits"),
+        (SALE.replace("1005", "1006"), "DSEC", "check digit"),
+        (SALE.replace(">1000<", ">1e3<"), "DQUA", "`1e3`"),
+        (SALE.replace(">1000<", ">-1000<"), "DQUA", "`-1000`"),
+        (SALE.replace("420000.01", "0.00"), "DMON", "above zero"),
+        (SALE.replace("CRDT", "DBIT"), "DMON", "must say CRDT"),
+        (SALE.replace("APMT", "FREE"), "DMON", "free of payment"),
+        (SALE.replace("Rcvg", "Dlvrg"), "ICAG", "RcvgSttlmPties/Pty1: it is missing"),
+        (SALE.replace("03-02", "02-30"), "DDAT", "not a date"),
+        (SALE.replace("03-02", "02-28"), "DDAT", "before the trade date"),
+        (SALE.replace("<Dt>2027-03-02</Dt>", "<DtTm>2027-03-02T10:00:00</DtTm>"), "DDAT", "zone"),
+    ] {
+        let Refusal { subject, reason } = parse(&form).expect_err(&form);
+        assert_eq!(subject.unwrap().reference().as_str(), "A-1");
+        assert!(reason.code == code && reason.text.contains(words), "{reason:?}");
+    }
+}
+
+#[test]
+fn a_file_that_is_not_one_whole_message_of_a_sane_size_is_refused() {
+    let (_, body) = SALE.split_once('\n').unwrap();
+    for (form, words) in [
+        (before("<Document", "<!DOCTYPE Document [<!ENTITY a 'A'>]>"), "DTD"),
+        (format!("<Batch>{body}{body}</Batch>"), "2 `Document`s"),
+        (format!("{SALE}{}", " ".repeat(MAX_BYTES)), "over 256 KiB"),
+        ("<a>".repeat(MAX_TAGS), "well-formed"),
+        ("<a>".repeat(50_000), "tags"),
+        (SALE.replace("001.11", "001.08"), "`sese.023.001.08`"),
+        (wrapped("<CpyDplct>COPY</CpyDplct>"), "a copy"),
+    ] {
+        let reason = parse(&form).unwrap_err().reason;
+        assert!(reason.text.contains(words), "{reason}");
+    }
+    for kept in 0..SALE.trim_end().len() {
+        assert!(parse(&SALE[..kept]).is_err());
+    }
+}
