@@ -31,7 +31,7 @@ Two million transfers (71 MB), on a devnet that shares four cores with the comma
 ## A file's present state
 
 Asking for each instruction's end would be a request for each row, and one that has not ended gives no answer. So a run follows the member's notices from the height of the file's first row, which it finds by a search back from the newest.
-`--again` adds a round to the journal, whose rows are those that failed in the round before. So the journal needs no row numbers, and a row's fate takes one cursor for each round.
+`--again` adds a round to the journal, whose rows are those that failed in the round before. It names only [those that it leaves out](bugs/r104-again-out-of-order.md), and a row's fate takes one cursor for each round.
 
 ## The token
 

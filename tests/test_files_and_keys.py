@@ -160,6 +160,43 @@ def test_again_pays_only_what_failed_also_after_a_run_that_was_cut_off(desk):
     assert desk.holdings(payee) == {t.CASH: 12_000}
 
 
+def test_a_quote_that_is_not_closed_swallows_no_rows(desk):
+    file, row = desk.network.folder / "quote.csv", "126,127,USD,1.00"
+    for text in [
+        f'kind,from,to,asset,quantity,memo\ntransfer,{row},"rent\ntransfer,{row},b\n',
+        f'kind,memo,from,to,asset,quantity\ntransfer,"rent,{row}\ntransfer,"c",{row}\n',
+        f'kind,from,to,asset,quantity,reference\ntransfer,{row},"\ntransfer,{row},b\n',
+    ]:
+        file.write_text(text)
+        assert "its quote takes in the next lines" in desk.complaint(
+            "submit quote.csv --ignore memo"
+        )
+    file.write_text(f'kind,from,to,asset,quantity,memo\ntransfer,{row},"rent,\nMarch"\n')
+    desk.run("submit quote.csv --ignore memo")
+
+
+def test_again_leaves_a_failed_row_that_a_later_one_has_overtaken(desk):
+    source, target = desk.empty_accounts(28, 28)
+    trade = f"T@{desk.date}"
+    (desk.network.folder / "order.csv").write_text(
+        "kind,member,account,counterparty,trade,valid_until,from,to,asset,quantity,cash,linked\n"
+        f"transfer,,,,,,128,{target},USD,5,,true\ncancel,28,,29,{trade},,,,,,,\n"
+        f"transfer,,,,,,{source},{target},USD,1,,\n"
+        f"deliver,28,{source},29,{trade},2099-01-01,,,S5,1,free,\n"
+    )
+    desk.run("submit order.csv", [3])
+    desk.fund({(source, t.CASH): 9_00})
+    for _ in range(2):
+        desk.run("submit order.csv --again", [3])
+        assert results(desk, "order", "now") == [
+            "linked_failure",
+            "unknown_instruction",
+            "settled",
+            "pending",
+        ]
+    assert desk.holdings(target) == {t.CASH: 1_00}
+
+
 def test_a_files_present_status_is_told_and_its_instructions_are_listed_in_pages(desk):
     deal = Deal(desk, 24, 25)
     desk.fund({(deal.seller, SHARE): 1})

@@ -250,6 +250,19 @@ def test_a_bad_message_is_rejected_alone_and_a_members_text_stays_text(desk, off
     assert [it.reference for it in desk.client.pending_sides(16)] == [markup, "unlisted"]
 
 
+def test_again_does_not_double_a_trade_that_was_sent_anew_after_its_rejection(desk, offices):
+    seller, buyer = offices(28, 29)
+    desk.run(f"upkeep freeze {seller.account}")
+    for reference, quantity in [("A", 1), ("B", 2), ("C", 2)]:
+        seller.instruct(reference, "DELI", buyer, quantity, 1)
+    assert set(seller.send(status=3).values()) == {"frozen"}
+    desk.run(f"upkeep unfreeze {seller.account}")
+    seller.instruct("A2", "DELI", buyer, 1, 1)
+    for _ in range(2):
+        seller.send("--again", status=3)
+        assert sorted(it.reference for it in desk.client.pending_sides(28)) == ["A2", "B", "C"]
+
+
 def test_a_members_own_names_a_face_amount_and_other_currencies_go_both_ways(
     desk, assets, offices, tmp_path
 ):

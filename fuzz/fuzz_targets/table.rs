@@ -40,11 +40,15 @@ fuzz_target!(|bytes: &[u8]| {
 
     let content = String::from_utf8_lossy(rest).replace('\r', "");
     let cells = Vec::from_iter(content.split('|').map(str::trim));
+    let could_be_rows = |cell: &&str| cell.contains('\n') && cell.contains(separator);
     let mut meant = Vec::new();
     for row in cells.as_chunks::<2>().0.iter().filter(|row| **row != ["", ""]) {
         text += &row.map(|cell| format!("\"{}\"", cell.replace('"', "\"\""))).join(separator);
         text += line_end;
         meant.push(*row);
+    }
+    if meant.iter().flatten().any(could_be_rows) {
+        return assert!(read(text.as_bytes()).is_err());
     }
     assert_eq!(read(text.as_bytes()).unwrap(), meant);
     let utf16 = Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes));

@@ -100,6 +100,8 @@ The table has the worst first. The number in an id only counts, and its letter s
 | [R48](r48-results-under-another-name.md) | Results under an earlier `--results` name went on calling paid rows unsent | fixed |
 | [R6](r6-submit-raises.md) | Python's `submit` raised while the payment settled | fixed |
 | [R102](r102-cut-after-a-quote.md) | A bulk file that was cut off just after an opening quote lost its last flag | fixed |
+| [R103](r103-swallowed-rows.md) | A stray quote made rows of a bulk file vanish, and the command succeeded | fixed |
+| [R104](r104-again-out-of-order.md) | `submit --again` cancelled an instruction that a later row had sent | fixed |
 | [R55](r55-save-not-awaited.md) | Python's `Batcher` sent envelopes without saving them, if `save` was `async` | fixed |
 | [R58](r58-save-in-a-thread.md) | Python's `Batcher` did not wait for a `save` in another thread, and hung if a `save` was cancelled | fixed |
 | [R62](r62-cancelled-batcher.md) | When Python's `Batcher` was cancelled, its payments' futures never ended | fixed |

@@ -48,16 +48,21 @@ impl Journal {
 
     /// The same, with results that have not been confirmed.
     fn recorded_fates(&self) -> impl Iterator<Item = Fate> {
-        let starts = iter::once(0).chain(self.later_rounds.iter().copied());
-        let ends = self.later_rounds.iter().copied().chain([self.certified.len()]);
+        let later_starts = self.later_rounds.iter().map(|&(start, _)| start);
+        let starts = iter::once(0).chain(later_starts.clone());
+        let ends = later_starts.chain([self.certified.len()]);
         let mut rounds =
             Vec::from_iter(starts.zip(ends).map(|(start, end)| self.round(start..end)));
         let mut in_doubt = self.in_doubt.iter().flat_map(|envelope| {
             iter::repeat_n(Fate::Unknown(envelope.id()), envelope.content().entries.len())
         });
-        iter::repeat_with(move || {
+        (0..).map(move |row| {
             let mut fate = Fate::Unsent;
-            for round in &mut rounds {
+            let left_out = iter::once(false)
+                .chain(self.later_rounds.iter().map(|(_, except)| except.contains(&row)));
+            for (round, _) in
+                rounds.iter_mut().zip(left_out).filter(|&(_, is_left_out)| !is_left_out)
+            {
                 fate = round.next().or_else(|| in_doubt.next()).unwrap_or(Fate::Unsent);
                 if !fate.has_failed() {
                     break;

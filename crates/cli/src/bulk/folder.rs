@@ -134,7 +134,7 @@ async fn take_and_send(
     };
     let (_, (terms, names, tolerances)) = Assets::naming(session, resolve).await?;
     book.amounts_to_take = tolerance::amounts(&terms, &tolerances, session).await?;
-    let instructions = book.decide(due, terms, journal.messages.len());
+    let instructions = book.decide(due, terms);
     if args.again {
         journal.failed.iter().try_for_each(Results::remove)?;
     }

@@ -7,6 +7,7 @@
 //! folder has. So the journal also names the latest end that was verified.
 
 use std::{
+    collections::BTreeSet,
     ffi::OsStr,
     fmt,
     fs::{File, TryLockError},
@@ -97,8 +98,10 @@ pub(crate) enum Event {
     Failed(Results),
     /// The id of the checkpoint that ended an epoch. It vouches for all ends before it.
     Ended(Digest),
-    /// All rows have results, and a round begins for those that have failed.
-    Again {},
+    /// All rows have results, and a round begins for those that have failed, but for these.
+    Again {
+        except: BTreeSet<usize>,
+    },
 }
 
 /// A file of results, and the hash of what was put there.
@@ -166,8 +169,8 @@ pub(crate) struct Journal {
     pub messages: Vec<Message>,
     /// The results of the rows from the first on, an envelope at a time.
     pub certified: Vec<CertifiedResult>,
-    /// Where among those each round but the first begins.
-    pub later_rounds: Vec<usize>,
+    /// Where among those each round but the first begins, and the failed rows that it leaves out.
+    pub later_rounds: Vec<(usize, BTreeSet<usize>)>,
     /// How many of them this run has verified itself.
     pub confirmed: usize,
     /// The latest epoch that was known when it did.
@@ -281,8 +284,8 @@ impl Journal {
                 self.messages.extend(messages);
                 return Ok(());
             }
-            Event::Again {} => {
-                self.later_rounds.push(self.certified.len());
+            Event::Again { except } => {
+                self.later_rounds.push((self.certified.len(), except));
                 return Ok(());
             }
             Event::Ended(id) => {

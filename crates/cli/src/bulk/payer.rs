@@ -6,8 +6,7 @@ use tallyrun_client::Verdict;
 use tallyrun_protocol::{Certified, CertifiedResult, Entry};
 
 use super::{
-    fates::Fate,
-    journal::{Event, Journal, Results},
+    journal::{Event, Journal},
     rows::{self, ENVELOPE_ROWS},
 };
 use crate::{assets::Assets, key, output::Exit, report, session::Session, signers::Signers};
@@ -29,8 +28,6 @@ impl Stop {
 pub(super) enum Goal {
     Nothing,
     TheRest,
-    /// Or only the rest, if an earlier run has left any.
-    TheFailed,
 }
 
 pub(super) struct Payer<'a> {
@@ -69,18 +66,10 @@ impl Payer<'_> {
         journal: &mut Journal,
     ) -> Result<Option<Stop>> {
         let Self { signers, session, assets } = *self;
-        // A deceived run may have left false results, and a false failure must not be sent again.
+        // A deceived run may have left false results.
         let stopped = confirm_all(journal, session).await;
         if stopped.is_some() || goal == Goal::Nothing {
             return Ok(stopped);
-        }
-        let fates = || journal.fates().take(entries.len());
-        if goal == Goal::TheFailed
-            && fates().all(|fate| fate.outcome().is_some())
-            && fates().any(Fate::has_failed)
-        {
-            journal.failed.iter().try_for_each(Results::remove)?;
-            journal.record(Event::Again {})?;
         }
         let is_left = Vec::from_iter(
             journal.fates().take(entries.len()).map(|fate| fate.outcome().is_none()),

@@ -235,7 +235,10 @@ impl Report {
                 text += &format!("\nstopped: {}\nRun the same command again to go on.", stop.reason)
             }
             None if self.failures > 0 => {
-                text += &format!("\n{} failed; --again sends those once more", self.failures)
+                text += &format!(
+                    "\n{} failed; once the cause is mended, --again tries them once more",
+                    self.failures
+                )
             }
             None => {}
         }

@@ -48,7 +48,7 @@ impl Reading<'_> {
         mut keep: impl FnMut(&Entry) -> Result<()>,
     ) -> Result<()> {
         let name = self.path.display();
-        let others = if self.is_new { Others::Named(self.ignored) } else { Others::All };
+        let others = if self.is_new { Others::Named(self.ignored) } else { Others::AsBefore };
         let table =
             Table { columns: COLUMNS, required: &["kind"], amounts: &["quantity", "cash"], others };
         let mut rows = 0;

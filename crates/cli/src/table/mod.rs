@@ -40,6 +40,8 @@ pub(crate) enum Others<'a> {
     Named(&'a [String]),
     /// Only for a table that requires all of its own, so that a mistyped one is still found.
     All,
+    /// All, whatever they hold. It is for a file that has been accepted before, and must not be refused now.
+    AsBefore,
 }
 
 struct Header {
@@ -94,7 +96,8 @@ impl Table<'_> {
         while let Some(line) = next_row(&mut reader, &mut record, path)? {
             let is_unended = reader.get_ref().stops_within_a_cell();
             let taken = self
-                .check_width(&header, &record, &mut width, separator)
+                .check_quotes(&header, &record, separator)
+                .and_then(|()| self.check_width(&header, &record, &mut width, separator))
                 .and_then(|()| header.cells(&record, separator, is_unended))
                 .and_then(|cells| take(&cells));
             if let Err(problem) = taken {
@@ -108,7 +111,7 @@ impl Table<'_> {
         let plain = |name: &str| name.trim().to_lowercase().replace([' ', '-'], "_");
         let ignored = match self.others {
             Others::Named(names) => Some(Vec::from_iter(names.iter().map(|name| plain(name)))),
-            Others::All => None,
+            Others::All | Others::AsBefore => None,
         };
         // Otherwise the same bytes could mean one thing in one run, and another in the next.
         for own in ignored.iter().flatten().filter(|name| self.columns.contains(&name.as_str())) {
@@ -138,6 +141,23 @@ impl Table<'_> {
             complain(format!("the header lacks the column `{column}`"));
         }
         header
+    }
+
+    /// A quote that is not closed takes the next rows into its cell, up to another quote or the file's end.
+    /// What is left can look like a good row, but then that cell has a whole row's separators.
+    fn check_quotes(&self, header: &Header, record: &ByteRecord, separator: u8) -> Result<()> {
+        if matches!(self.others, Others::AsBefore) || !record.as_slice().contains(&b'\n') {
+            return Ok(());
+        }
+        let named = header.is_named.iter().filter(|&&is_named| is_named).count();
+        for (place, cell) in record.iter().enumerate().filter(|(_, cell)| cell.contains(&b'\n')) {
+            ensure!(
+                cell.split(|&byte| byte == separator).count() < named,
+                "cell {}: its quote takes in the next lines, which look like rows; close or remove that quote",
+                place + 1
+            );
+        }
+        Ok(())
     }
 
     /// Separators at the ends of all rows are harmless. But one more in one row has moved its cells.

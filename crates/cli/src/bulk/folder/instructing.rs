@@ -28,8 +28,13 @@ pub(super) struct Book {
     holders: HashMap<Slot, Reference>,
     /// The ledger has called these used, as after the counterparty's cancellation.
     spent: HashSet<Slot>,
-    /// By the first id of some terms: how many ids of those are known not to be free.
-    counted: HashMap<Slot, u64>,
+    /// By the first id of some terms: how many ids of those are known not to be free, and the latest
+    /// `first_seen` of those that have them.
+    counted: HashMap<Slot, (u64, usize)>,
+    /// The place of the first message with each `TxId`, even if that was refused.
+    first_seen: HashMap<Reference, usize>,
+    /// How many messages earlier runs have taken.
+    earlier_messages: usize,
     /// The `TxId`s that the member has asked to cancel.
     withdrawn: HashSet<Reference>,
     /// As [`super::tolerance::amounts`] gives them.
@@ -51,8 +56,11 @@ pub(super) fn slot(side: &DatedInstruction) -> Slot {
 
 impl Book {
     pub(super) fn of(history: &History) -> Self {
-        let mut book = Self::default();
+        let mut book = Self { earlier_messages: history.messages.len(), ..Self::default() };
         for (nth, message) in history.messages.iter().enumerate() {
+            if let Some(Subject::Instruction(reference)) = message.subject {
+                book.first_seen.entry(reference).or_insert(nth);
+            }
             match (message.subject, message.instruction()) {
                 (Some(Subject::Instruction(reference)), Some(&side)) => {
                     let failure = history.outcome(nth).filter(|outcome| outcome.is_failure());
@@ -97,15 +105,14 @@ impl Book {
         self.latest.insert(reference, sent);
     }
 
-    /// `first` is the place that the first of the messages will have in the journal.
-    pub(super) fn decide(
-        mut self,
-        arrivals: Vec<&mut Arrival>,
-        terms: Vec<Terms>,
-        first: usize,
-    ) -> Vec<Message> {
-        let mut messages = Vec::with_capacity(arrivals.len());
-        for ((arrival, terms), nth) in arrivals.into_iter().zip(terms).zip(first..) {
+    pub(super) fn decide(mut self, arrivals: Vec<&mut Arrival>, terms: Vec<Terms>) -> Vec<Message> {
+        let mut due = Vec::from_iter(arrivals.into_iter().zip(terms));
+        // New ones go first, so that one which is tried again can tell whether it has been replaced.
+        due.sort_by_cached_key(|(arrival, _)| {
+            self.first_seen.get(&arrival.subject()?.reference()).copied()
+        });
+        let mut messages = Vec::with_capacity(due.len());
+        for ((arrival, terms), nth) in due.into_iter().zip(self.earlier_messages..) {
             let own_cash = terms.as_ref().ok().map(|side| side.instruction.cash);
             let decision = terms.and_then(|side| match &arrival.request {
                 Ok(Request::Instruct(message)) => self.take(message, side, nth),
@@ -144,7 +151,7 @@ impl Book {
                 ));
             }
             _ if message.common_id.is_some() => self.with_common_id(message, side)?,
-            _ => self.with_free_id(message, side),
+            _ => self.with_free_id(message, side)?,
         };
         side.instruction.cash = cash.unwrap_or(side.instruction.cash);
         self.enter(reference, Sent { nth, side, own_cash, failure: None });
@@ -157,15 +164,27 @@ impl Book {
         &mut self,
         message: &SettlementInstruction,
         mut side: DatedInstruction,
-    ) -> DatedInstruction {
+    ) -> Result<DatedInstruction, Reason> {
         let first = slot(&side);
         while self.holders.contains_key(&slot(&side)) || self.spent.contains(&slot(&side)) {
-            let count = self.counted.entry(first).or_default();
+            let holder = self.holder(&side).map(|holder| {
+                self.first_seen.get(&holder).copied().unwrap_or(self.earlier_messages)
+            });
+            let (count, newest) = self.counted.entry(first).or_default();
+            *newest = holder.unwrap_or(0).max(*newest);
             *count += 1;
             side.instruction.trade = trade_id::derived(&side, message.trade_date, *count)
                 .expect("the first id had this date");
         }
-        side
+        // The member may have answered a rejection with the same trade under a new `TxId`.
+        let newest = self.counted.get(&first).map_or(0, |&(_, newest)| newest);
+        if self.first_seen.get(&message.reference).is_some_and(|&seen| seen < newest) {
+            return Err(Reason::new(
+                "REFE",
+                "since this failed, another with the same terms was sent; if they are two trades, give this a new TxId",
+            ));
+        }
+        Ok(side)
     }
 
     /// It replaces an earlier one only if it says so, since it might be another trade.

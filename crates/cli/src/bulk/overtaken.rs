@@ -1,0 +1,68 @@
+//! The failed rows that `--again` must leave alone.
+//!
+//! A row that is sent again comes after all that have succeeded. If a later one of those is about the same
+//! thing, that order would undo what the file's author meant: `cancel` and then `deliver` would end cancelled.
+
+use std::collections::{BTreeSet, HashMap};
+
+use anyhow::Result;
+use tallyrun_protocol::{AccountId, Cancellation, Digest, Entry, Legs, Obligation, Transaction};
+
+use super::fates::Fate;
+
+#[derive(PartialEq, Eq, Hash)]
+enum Subject {
+    /// Also the trade that would become it.
+    Obligation(Digest),
+    /// Whatever an account has.
+    Balance(AccountId),
+}
+
+/// Their places in the file, from 0. A linked group is left or sent as a whole.
+pub(super) fn rows(rows: impl Iterator<Item = (Result<Entry>, Fate)>) -> Result<BTreeSet<usize>> {
+    // The groups that have failed, as their first rows and their ends.
+    let mut ends = HashMap::new();
+    let mut failed = HashMap::<Subject, Vec<usize>>::new();
+    let mut overtaken = BTreeSet::new();
+    let mut group = 0;
+    for (row, (entry, fate)) in rows.enumerate() {
+        let Entry { transaction, linked, .. } = entry?;
+        if fate.has_failed() {
+            ends.insert(group, row + 1);
+            for subject in subjects(&transaction) {
+                failed.entry(subject).or_default().push(group);
+            }
+        } else {
+            let accounts = transaction.legs().into_iter().flat_map(Legs::accounts);
+            for subject in accounts.map(Subject::Balance).chain(subjects(&transaction)) {
+                for first in failed.remove(&subject).unwrap_or_default() {
+                    overtaken.extend(first..ends.remove(&first).unwrap_or(first));
+                }
+            }
+        }
+        if !linked {
+            group = row + 1;
+        }
+    }
+    Ok(overtaken)
+}
+
+/// A payment of a stated amount has none, since it means the same at any time.
+fn subjects(transaction: &Transaction) -> Vec<Subject> {
+    let trade = |Cancellation { member, counterparty, trade }| {
+        Subject::Obligation(Obligation::id_of_trade([member, counterparty], trade))
+    };
+    match transaction {
+        Transaction::Sweep { from, .. } => vec![Subject::Balance(*from)],
+        Transaction::Cancel(cancellation) => vec![trade(**cancellation)],
+        Transaction::Waive(waiver) => vec![Subject::Obligation(waiver.obligation)],
+        Transaction::Settle(set) => {
+            set.legs.iter().map(|leg| Subject::Obligation(leg.obligation)).collect()
+        }
+        other => other
+            .instruction()
+            .map(|(instruction, _)| trade(instruction.cancellation()))
+            .into_iter()
+            .collect(),
+    }
+}
