@@ -66,14 +66,14 @@ class Audit:
 
     def add_up(s):
         legs = collections.Counter()  # how often each obligation was named by a settlement that succeeded
-        for id, _, outcomes, _ in s.block["results"]:
+        marks = collections.deque()
+        for id, first, outcomes, _ in s.block["results"]:
             e = s.sent.get(id, {})
-            for (kind, *row), outcome in zip(e.get("rows", ()), outcomes):
+            for index, ((kind, *row), outcome) in enumerate(zip(e.get("rows", ()), outcomes), first):
                 if kind % LINKED == BOOK and outcome == CODE["matched"]:
                     s.owe(net_id(*row[:3], row[4], row[6]), *row)
                 if kind % LINKED == WAIVE and outcome in (CODE["pending"], CODE["settled"]) and row[0] in e["parties"] and row[1] in s.debts:
-                    consents = s.debts[row[1]].consents
-                    consents.add(row[0]) if row[2] else consents.discard(row[0])
+                    marks.append((index, *row[:3]))
                 if kind % LINKED == SETTLE and outcome == CODE["settled"]:
                     legs.update(obligation for obligation, _ in row[0])
                     s.seen["sets"] += len(row[0]) > 1
@@ -90,8 +90,15 @@ class Audit:
                     s.owe(id, it.account, buyer, it.asset, it.quantity, it.currency, it.cash, it.settle_at)
         for id in legs - collections.Counter(id for _, id, change in told if change == "settled"):
             s.object("a leg settled, and no member was told", id)
-        for (_, id, _), events in sorted(told.items()):
+        for (index, id, _), events in sorted(told.items()):
+            s.take_marks(marks, index)
             s.change(id, [member for member, _ in events], [event for _, event in events])
+        s.take_marks(marks, 2**32)
+
+    def take_marks(s, marks, last_index):
+        while marks and marks[0][0] <= last_index:
+            _, member, id, mark = marks.popleft()
+            s.debts[id].consents.add(member) if mark else s.debts[id].consents.discard(member)
 
     def change(s, id, members, events):
         debt = s.debts.get(id)
