@@ -261,7 +261,11 @@ impl Distribution {
             .with_context(|| format!("cannot create {}", folder.display()))?;
         let all = || self.files.iter().map(|(name, text)| (folder.join(name), text.as_bytes()));
         let differs = |path: &Path| {
-            format!("{} is there already, and differs; give another --out", path.display())
+            format!(
+                "{} is there already, and differs. If it was ever submitted, its rows may be paid, and \
+                 a new file would pay them again. Give another --out only for another dividend or split",
+                path.display()
+            )
         };
         for (path, bytes) in all().filter(|(path, _)| path.exists()) {
             ensure!(files::read(&path)? == bytes, differs(&path));
