@@ -29,10 +29,10 @@ The optimum is a linear program's (HiGHS), with one set of any size and no rule 
 | A twentieth of the needs are met only in part | 98% | 98.52% | 98.3% | **98.45%, in 1.33 legs for each net** |
 | The largest payer, which is in 4% of the trades, is suspended: the others' nets | 96% | 97.95% | 93.9% to 95.6% | **97.91%** |
 | Exactly the net needs | all | all | all | **all** |
-| The small day, scarce | | 97.88% | 96.9% to 97.5% | 97.7% |
-| The small day, whose largest payer is in 38% of the trades | | 88.43% | 75% to 80% | 88.4% |
+| The small day, scarce | | 97.88% | 96.9% to 97.5% | **97.63%** |
+| The small day, whose largest payer is in 38% of the trades | | 88.43% | 75% to 80% | **88.37%** |
 
-The bold figures are one run each of `pytest tests/test_clearing_day.py --full-size -rP`, with two million `book`s on four validators. The others are of the planner without a network, stopped after 30 passes in the second row's fourth column.
+The bold figures are one run each on four validators, the first three of `pytest tests/test_clearing_day.py --full-size -rP`, with two million `book`s. The others are of the planner without a network, stopped after 30 passes in the second row's fourth column.
 The tests once ran the small day, with floors of 96% and 69%. No plan reaches the aims there, since the house cannot pass on what its busiest member does not deliver. Now CI books the large day's nets directly, and asks for the aims.
 
 | Tried, on the small day's default | Gives |
