@@ -153,6 +153,25 @@ became a little cheaper: the server tidied a page of balances at every visit, be
 Alone, one shard's step went from 702 ms to 417 and then 360. We expected that to show in the whole, and it mostly did not. And the indexes by account now include
 the height, for statements in pages, which took back the rest. A binary `COPY` would save 1 µs, and we left it.
 
+## The busiest member at 200,000 a second
+
+`experiments/export/busiest-member.sh FOLDER` exports the part of the member that sends 23% of the scenario `matched`. With its counterparties' sides that is a third of all rows: 110,000 a second at the target's rate.
+
+The figures are for a chain of 2.4 million payments and trades over 10 million accounts, which is 12 s at that rate, and 1.31 million rows. The server was on a tmpfs, and shared four cores of a busy machine with the exporter and the validator.
+
+| Seconds of a processor | Before | Now |
+|---|---|---|
+| The server's process that makes runs visible | 7.4 | 3.8 |
+| The exporter's main thread, for which that one waits | 2.7 | 0.9 |
+| The busiest shard | 4.4 | 5.2 |
+| All together | 73 | 76 to 78 |
+| Time on the four cores | 21.1 (33.2 in a worse minute) | 21.1; 22.2 |
+
+So it takes six to seven cores, and on four nothing was gained. But 10.1 s of the 12 were serial, which more cores could not have helped. Five in six first sides wait for longer than a run, so one connection inserted and deleted
+46,000 open instructions a second. Now the shards insert them, sorted, and the views hide them until their height. Only the deletions must be in the run's own transaction. The member's part is selected while the last run is written.
+
+Over half of what is left goes on the indexes of the transactions. Dated instructions and obligations still go through the one connection, and we have not measured those.
+
 ## Statements in pages
 
 A running balance for each asset makes the view sort all of an account's lines before it gives one. For a market account with 397,000 lines the first hundred

@@ -5,8 +5,7 @@
 
 #![deny(clippy::wildcard_enum_match_arm)]
 
-use std::collections::HashSet;
-
+use foldhash::HashSet;
 use tallyrun_protocol::{
     AccountId, CertifiedBlock, DatedEnd, End, Event, Legs, Outcome, PartyId, PublicKey, TradeId,
     Transaction,
@@ -21,6 +20,7 @@ use crate::{
 const UNANSWERED: &str = "
     SELECT counterparty, trade FROM (
         SELECT member, counterparty, trade, height, index FROM open_instructions
+        WHERE height <= (SELECT height FROM progress)
     UNION ALL
         SELECT member, counterparty, trade, height, index FROM written_dated_instructions
         WHERE status = 'pending') AS own

@@ -1,23 +1,23 @@
-//! Fetches and verifies blocks while the database is busy, within a bound on their memory.
+//! Fetches, verifies and selects from blocks while the database is busy, within a bound on their memory.
 
 use std::{sync::Arc, time::Duration};
 
 use tallyrun_client::ReadError;
-use tallyrun_protocol::{CertifiedBlock, Height};
+use tallyrun_protocol::Height;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, mpsc},
     task::JoinSet,
 };
 
-use crate::{Error, Export};
+use crate::{Error, Export, batch::Kept, part::Part};
 
-/// A run ends with the block that takes their [sizes](CertifiedBlock::size) to this, which is some
+/// A run ends with the block that takes their [sizes](tallyrun_protocol::CertifiedBlock::size) to this, which is some
 /// 170,000 trades. A longer run has fewer round trips for each transaction, and holds more in memory.
 const RUN_SIZE: usize = 8 << 20;
 /// For one run that is being written and one that waits. A block that is larger takes all of it.
 const ROOM: usize = 2 * RUN_SIZE;
 
-type Fetched = Result<(CertifiedBlock, OwnedSemaphorePermit), ReadError>;
+type Fetched = Result<(Kept, OwnedSemaphorePermit), ReadError>;
 
 pub(crate) struct ReadAhead {
     /// The room bounds it.
@@ -30,7 +30,7 @@ pub(crate) struct ReadAhead {
 
 /// Consecutive blocks, and the room that they take.
 pub(crate) struct Run {
-    pub blocks: Vec<CertifiedBlock>,
+    pub blocks: Vec<Kept>,
     pub room: OwnedSemaphorePermit,
 }
 
@@ -41,6 +41,7 @@ impl ReadAhead {
         first: Height,
         last: Height,
         mut patience: Duration,
+        mut part: Option<Part>,
     ) -> Self {
         let (mut follower, timeout) = (export.client.follow(first, 0), export.timeout);
         let ((sender, fetched), mut fetching) = (mpsc::unbounded_channel(), JoinSet::new());
@@ -55,7 +56,11 @@ impl ReadAhead {
                     Err(failure) => return drop(sender.send(Err(failure))),
                 };
                 let room = take(block.size()).await.expect("nobody closes it");
-                sender.send(Ok((block, room))).ok();
+                let kept = match &mut part {
+                    Some(part) => part.select(block),
+                    None => Kept { block, part: None },
+                };
+                sender.send(Ok((kept, room))).ok();
             }
         });
         Self { fetched, failure: None, _fetching: fetching }

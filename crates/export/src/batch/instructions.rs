@@ -1,29 +1,35 @@
 //! What a run of blocks does to the tables of open and of lapsed instructions.
 //!
 //! Most instructions are matched within seconds. One that opens and ends in the same run never
-//! reaches the table of open ones, so catching up costs little here.
+//! reaches the table of open ones, so catching up costs little here. The shards write the new rows, which
+//! readers do not see before their height. Only the deletions must be in the transaction that makes the run visible.
 
-use std::{
-    collections::HashMap,
-    fmt::{self, Display, Write},
-};
+use std::fmt::{self, Display, Write};
 
+use foldhash::HashMap;
 use tallyrun_protocol::{
     End, Height, Instruction, Outcome, PartyId, Reference, Timestamp, TradeId, Transaction,
 };
 
-use super::Kept;
+use super::{Kept, SHARDS};
 use crate::{
     Error,
     cells::{Nullable, Text, Time},
-    database::{bigint, copy, copy_text},
+    database::{bigint, copy},
 };
 
 /// The trade, the member, the counterparty and the end of its validity: the tables' primary key.
 type Key = (TradeId, PartyId, PartyId, Timestamp);
 
+pub(crate) struct Instructions {
+    /// For each shard, the rows of a range of keys.
+    opened: Vec<String>,
+    closed: Vec<Key>,
+    lapsed: String,
+}
+
 #[derive(Default)]
-pub(crate) struct Instructions<'a> {
+struct Changes<'a> {
     /// With the height and the index of each. A second side is here until its ending is seen.
     opened: HashMap<Key, (Terms<'a>, Height, u32)>,
     /// Those that were open before the run.
@@ -31,8 +37,8 @@ pub(crate) struct Instructions<'a> {
     lapsed: String,
 }
 
-impl<'a> Instructions<'a> {
-    pub(crate) fn add(&mut self, kept: &'a Kept) {
+impl<'a> Changes<'a> {
+    fn add(&mut self, kept: &'a Kept) {
         for row in
             kept.rows().filter(|row| matches!(row.outcome, Outcome::Pending | Outcome::Settled))
         {
@@ -59,8 +65,46 @@ impl<'a> Instructions<'a> {
                 .expect("a string takes any text");
         }
     }
+}
 
-    pub(crate) async fn write(self, sql: &tokio_postgres::Transaction<'_>) -> Result<(), Error> {
+impl Instructions {
+    pub(crate) fn of(run: &[Kept]) -> Self {
+        let mut changes = Changes::default();
+        run.iter().for_each(|kept| changes.add(kept));
+        let Changes { opened, mut closed, lapsed } = changes;
+        // In the order of the index, each page is visited once, and by one shard.
+        closed.sort_unstable_by(|one, next| one.0.as_str().cmp(next.0.as_str()));
+        let mut opened = Vec::from_iter(opened.into_values());
+        opened.sort_by_cached_key(|&(Terms(instruction, _), ..)| instruction.trade.as_str());
+        let rows = |share: &[_]| {
+            let mut text = String::new();
+            share
+                .iter()
+                .try_for_each(|&row| write_open(&mut text, row))
+                .expect("a string takes any text");
+            text
+        };
+        let shares = opened.chunks(opened.len().div_ceil(SHARDS as usize).max(1));
+        Self { opened: shares.map(rows).collect(), closed, lapsed }
+    }
+
+    pub(crate) async fn insert(
+        &self,
+        sql: &tokio_postgres::Transaction<'_>,
+        shard: u32,
+    ) -> Result<(), Error> {
+        let opened =
+            self.opened.get(shard as usize).into_iter().flat_map(|rows| rows.split_inclusive('\n'));
+        copy(sql, "open_instructions", opened, String::write_str).await?;
+        let lapsed =
+            self.lapsed.split_inclusive('\n').skip(shard as usize).step_by(SHARDS as usize);
+        copy(sql, "lapsed_instructions", lapsed, String::write_str).await
+    }
+
+    pub(crate) async fn delete_closed(
+        &self,
+        sql: &tokio_postgres::Transaction<'_>,
+    ) -> Result<(), Error> {
         if !self.closed.is_empty() {
             let closed = || self.closed.iter();
             let trades = Vec::from_iter(closed().map(|key| key.0.as_str()));
@@ -72,8 +116,7 @@ impl<'a> Instructions<'a> {
                     $1::text[], $2::bigint[], $3::bigint[], $4::text[]::timestamptz[]))";
             sql.execute(delete, &[&trades, &members, &counterparties, &last_times]).await?;
         }
-        insert_open(sql, self.opened.into_values()).await?;
-        copy_text(sql, "lapsed_instructions", self.lapsed).await
+        Ok(())
     }
 }
 
@@ -82,10 +125,11 @@ pub(crate) async fn insert_open(
     sql: &tokio_postgres::Transaction<'_>,
     pending: impl Iterator<Item = (Terms<'_>, Height, u32)>,
 ) -> Result<(), Error> {
-    copy(sql, "open_instructions", pending, |out, (terms, height, index)| {
-        writeln!(out, "{terms}\t{height}\t{index}")
-    })
-    .await
+    copy(sql, "open_instructions", pending, write_open).await
+}
+
+fn write_open(out: &mut String, (terms, height, index): (Terms<'_>, Height, u32)) -> fmt::Result {
+    writeln!(out, "{terms}\t{height}\t{index}")
 }
 
 fn key(instruction: &Instruction) -> Key {
@@ -93,6 +137,7 @@ fn key(instruction: &Instruction) -> Key {
 }
 
 /// The first columns of both tables. The ledger has kept the instruction, so all its ids exist.
+#[derive(Clone, Copy)]
 pub(crate) struct Terms<'a>(pub &'a Instruction, pub &'a Reference);
 
 impl Display for Terms<'_> {

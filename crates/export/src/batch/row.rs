@@ -1,10 +1,8 @@
 //! A block's transactions as rows of the table `written_transactions`.
 
-use std::{
-    collections::HashMap,
-    fmt::{self, Write},
-};
+use std::fmt::{self, Write};
 
+use foldhash::HashMap;
 use serde_json::json;
 use tallyrun_protocol::{
     AccountId, AssetId, Booking, Cancellation, CertifiedBlock, DatedEnd, DatedInstruction, End,
@@ -39,6 +37,13 @@ pub(crate) struct Row<'a> {
 }
 
 impl Kept {
+    pub(crate) fn count(&self) -> usize {
+        match &self.part {
+            Some((_, flags)) => flags.iter().filter(|&&is_kept| is_kept).count(),
+            None => self.block.results.iter().map(|result| result.outcomes.len()).sum(),
+        }
+    }
+
     pub(crate) fn rows(&self) -> impl Iterator<Item = Row<'_>> {
         self.block.executed().flat_map(|(envelope, result)| self.rows_of(envelope, result))
     }
