@@ -76,6 +76,7 @@ does not have was measured on one of those.
 | [The executor](executor.md) | A debit records a need and a change and reads nothing, which beats textbook Block-STM on a hot account. |
 | [Matched instructions](instructions.md) | Each broker sends its own side. Holds and mandates' limits are counters, so matching runs in parallel. |
 | [A whole day of instructions](whole-day.md) | An instruction can wait for a day but must be sent soon, so one that has ended is soon forgotten. |
+| [Matched trades in an overload](matched-overload.md) | Shares follow the counterparties, and all clients skip their lines at the same moments. |
 | [Flat instructions](flat-instructions.md) | Arrays take the place of B-trees under the same roots, and a settled trade's terms are stored once. |
 | [Deltas](deltas.md) | Changed holdings are sealed every few seconds, and a state is loaded and served by patching each chunk. |
 | [Obligations](obligations.md) | A dated trade is a debt that one transaction settles in sets, and two rounds of attacks gave the rules their shape. |

@@ -37,3 +37,29 @@ whole blocks, and damage to the chain would take the results with it. Compressin
 in the pauses of long ones.
 
 We first raised the folder's format at the start. That broke the promise that the release before can be put back until the protocol is raised, so it now waits for protocol 2.
+
+## The rest of the serial work
+
+`peak --matched --rate 300000` took 6.8 s on a slow host, and we blamed the `execute` thread. **Most of it was the lab.** Its generator took one lock and a B-tree for each message. With one validator at 150,000 a second, members sent
+1,140 ms late on average, and the worst waited 20.7 s. With the trades drawn on a thread of their own, that was 58 ms and 3.5 s, on five busy cores.
+
+A profile then put 9% of execution's processor time outside the threads' steps, which is over 40% of a block's time on eight threads.
+
+| Share of execution's samples | Was | Is |
+|---|---|---|
+| 1.4% | One table of all the block's trades, to find those that are named twice | Sixteen, on all threads. Only such trades are followed in order |
+| 0.7% | Recording followed every trade's stage again | The same few |
+| 0.7% | One table for the index's latest ids | Sixteen, on all threads |
+| 3%, in parallel | Each ending copied its whole side twice | It refers to it |
+
+Integers are also encoded without a call to copy their few bytes, and a search of the index no longer unpacks whole pages, which was 7% of the API's time. We measured these changes only together, with
+`exec --workload matched --accounts 25000000 --block 64000 --transactions 3200000`, alternately on a busy machine. That leaves out the index.
+
+| Thousands a second | Serial | Four threads |
+|---|---|---|
+| Before | 172, 213, 206 | 585, 606, 607 |
+| After | 193, 222, 252 | 623, 649, 761 |
+
+On a quiet EPYC with 32 cores, `peak --matched --rate 300000 --seconds 60` then had a worst member's p99 of **1,544 ms** (4ceecd17, seed 4013063208, one run). Execution took 2.9 cores of each validator.
+
+Still serial are the joining of the plan's pieces, the choice of the overdue, and what is done for each envelope. Short hashes one at a time take 5%, but `blake3` hashes many at once only in whole blocks.

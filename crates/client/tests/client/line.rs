@@ -1,7 +1,10 @@
 //! The order in which envelopes get the little room that full validators have.
 
-use tallyrun_client::policy::{Delivery, Reply, Roster, Terms};
-use tallyrun_protocol::{Digest, Timestamp};
+use tallyrun_client::policy::{Delivery, Period, Reply, Roster, Terms};
+use tallyrun_protocol::{
+    Digest, Timestamp,
+    api::{Code, Problem},
+};
 
 /// Its caller cannot give it up, since it may have been taken. If each call began at the back of the
 /// line, patience could end it before it had reached the front, and it would expire while younger ones settle.
@@ -11,7 +14,8 @@ fn an_envelope_that_is_submitted_again_keeps_its_place_in_line() {
     let submit = |roster: &mut Roster, signed: u64, now: u64| {
         let (expires, gives_up) = (signed + 30_000, now + 2_000);
         let terms = Terms { bytes: 500, max_faulty: 0, expires, gives_up, lot: 0 };
-        let mut delivery = Delivery::of((Timestamp(expires), Digest::ZERO), terms, roster, now);
+        let mut delivery =
+            Delivery::of((Timestamp(expires), Digest::ZERO), (terms, None), roster, now);
         let attempts = delivery.poll(roster, now);
         (delivery, attempts)
     };
@@ -25,4 +29,68 @@ fn an_envelope_that_is_submitted_again_keeps_its_place_in_line() {
     let (mut old, _) = submit(&mut roster, 0, 2_000);
     assert_eq!(old.poll(&mut roster, 2_500).len(), 1);
     assert!(young.poll(&mut roster, 2_500).is_empty());
+}
+
+/// A client of one validator, whose instructions are valid for 8 s. Their periods end every 12 s.
+struct Member(Roster);
+
+impl Member {
+    fn submit(&mut self, signed: u64, now: u64) -> Delivery {
+        let terms = Terms {
+            bytes: 500,
+            max_faulty: 0,
+            expires: signed + 60_000,
+            gives_up: u64::MAX,
+            lot: 0,
+        };
+        let period = Period::until(Timestamp(signed + 8_000), Timestamp(now), now);
+        Delivery::of((Timestamp(signed), Digest::ZERO), (terms, period), &mut self.0, now)
+    }
+
+    fn sends(&mut self, delivery: &mut Delivery, now: u64) -> bool {
+        !delivery.poll(&mut self.0, now).is_empty()
+    }
+
+    /// One envelope is refused at `signed`, and waits beyond the period's end, after which another comes. Both
+    /// are returned just as the validator's window opens for one, at 12,500.
+    fn with_a_line(signed: u64, chain_moves: bool) -> (Self, [Delivery; 2]) {
+        let mut member = Self(Roster::new(0, [0]));
+        let (earlier, mut old) = (member.submit(0, 0), member.submit(signed, signed));
+        let attempt = old.poll(&mut member.0, signed)[0];
+        let retry_after_ms = Some(12_500 - signed);
+        let refusal = Problem { code: Code::Backlog, message: String::new(), retry_after_ms };
+        old.replied(&mut member.0, attempt, Reply::Refused(refusal), signed);
+        if chain_moves {
+            earlier.certified(&mut member.0, 0, 11_000);
+        }
+        assert!(!member.sends(&mut old, 11_990));
+        assert_eq!(old.deadline(), 12_000);
+        assert!(!member.sends(&mut old, 12_000));
+        let mut young = member.submit(12_100, 12_100);
+        assert!(!member.sends(&mut young, 12_100));
+        (member, [old, young])
+    }
+}
+
+#[test]
+fn instructions_that_a_long_overload_has_left_over_wait_until_later_ones_find_room() {
+    let (mut member, [mut old, mut young]) = Member::with_a_line(6_000, true);
+    assert!(!member.sends(&mut old, 12_500) && member.sends(&mut young, 12_500));
+    old.close(&mut member.0);
+    let mut again = member.submit(6_000, 13_000);
+    assert!(!member.sends(&mut again, 14_000));
+    assert!(member.sends(&mut again, 14_100));
+}
+
+#[test]
+fn neither_a_short_overload_nor_an_outage_changes_the_order_of_instructions() {
+    for (signed, chain_moves) in [(10_000, true), (6_000, false)] {
+        let (mut member, [mut old, mut young]) = Member::with_a_line(signed, chain_moves);
+        assert!(!member.sends(&mut young, 12_500) && member.sends(&mut old, 12_500));
+    }
+}
+
+#[test]
+fn instructions_that_outlast_their_envelope_have_no_period() {
+    assert_eq!(Period::until(Timestamp(Timestamp::DAY_MS), Timestamp(0), 0), None);
 }

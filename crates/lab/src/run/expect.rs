@@ -39,6 +39,8 @@ pub(crate) enum Metric {
     Throughput,
     /// Results a second by when they came, whenever their transactions were sent.
     Goodput,
+    /// The same of the trades that settled from two instructions.
+    MatchedGoodput,
     CertifiedShare,
     /// Of the members that offer each envelope until it expires.
     PatientCertifiedShare,

@@ -74,6 +74,10 @@ impl Metric {
     ) -> Option<f64> {
         let all = window.all();
         let members = || window.members().map(|(_, tally)| tally);
+        let per_second = |counts: &[u64]| {
+            let sum: u64 = window.seconds.clone().filter_map(|at| counts.get(at)).sum();
+            (all.offered > 0).then(|| sum as f64 / window.seconds.len() as f64)
+        };
         match self {
             Self::WorstMemberP99Ms => window.worst_member_p99(),
             Self::WorstSmallMemberP99Ms => {
@@ -87,11 +91,8 @@ impl Metric {
             Self::Throughput => {
                 (all.offered > 0).then(|| all.certified() as f64 / window.seconds.len() as f64)
             }
-            Self::Goodput => {
-                let results =
-                    window.seconds.clone().filter_map(|at| window.findings.delivered.get(at));
-                (all.offered > 0).then(|| results.sum::<u64>() as f64 / window.seconds.len() as f64)
-            }
+            Self::Goodput => per_second(&window.findings.delivered),
+            Self::MatchedGoodput => per_second(&window.findings.matched),
             Self::CertifiedShare => all.share(all.certified()),
             Self::PatientCertifiedShare => {
                 let is_patient = |member| plan.scenario.load.patience_of(member).is_none();

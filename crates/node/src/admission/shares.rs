@@ -32,11 +32,26 @@ impl<Party: Hash + Eq> Shares<Party> {
 
     /// Whether the party may take `work` out of the `room` that is left.
     pub(crate) fn allows(&self, party: &Party, work: u64, room: u64) -> bool {
+        self.allows_by_weight(party, work, room, |_| 1)
+    }
+
+    /// The same, where a party of twice the weight counts as being of one size when it holds twice as much.
+    pub(crate) fn allows_by_weight(
+        &self,
+        party: &Party,
+        work: u64,
+        room: u64,
+        weight: impl Fn(&Party) -> u64,
+    ) -> bool {
         let Some(left) = room.checked_sub(work) else { return false };
-        let level = self.of(party) + work;
+        if self.total + work <= left {
+            return true;
+        }
+        let (level, own_weight) = (self.of(party) + work, weight(party));
         let others = self.held.iter().filter(|&(other, _)| other != party);
-        self.total + work <= left
-            || level + others.map(|(_, &held)| held.min(level)).sum::<u64>() <= left
+        let alike =
+            others.map(|(other, &held)| held.min(level.saturating_mul(weight(other)) / own_weight));
+        level + alike.sum::<u64>() <= left
     }
 
     pub(crate) fn take(&mut self, party: Party, work: u64) {

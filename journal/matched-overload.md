@@ -1,0 +1,46 @@
+# Matched trades in an overload
+
+**The problem.** Offered twice the trades that they could execute, as two instructions each, the validators stayed busy and settled almost none. After 35 s, 250 trades a second settled where 6,800 had.
+
+**The answer.** Validators share their room by whom the instructions name, so all members' lines move at one pace. And all clients skip what waits in their lines at the same moments. About four fifths
+as many trades then settle as without the overload. No program has to change.
+
+## Why it collapsed
+
+1. A client's line is first in, first out. Once it is longer than the instructions' validity, here 8 s, all that gets in is stale.
+2. Members that give up after 2 s avoid that. But if half of all envelopes get in, by chance, a quarter of the trades have both sides. That is half of what can be carried.
+3. Shares were equal. The market's member is named in a sixth of the instructions, and got a hundredth of the room.
+
+An envelope is signed whole, and has first and second sides of many trades. So no validator can prefer second sides. The only thing that the two envelopes of a trade share is about their time.
+
+## What we tried
+
+The load is that of `matched-overload`, with 48 s at twice the rate. The validators were held to 19,500 transactions a second, and carried 6,790 trades a second without the overload. All ran on five cores of a busy machine, one run each. The
+first two rows had 18,500 and 45 s. In the others the members had three threads and gathered for 75 ms, since those cores could not run a hundred overloaded clients otherwise.
+
+| | Trades a second | In the last 36 s | Of 6,790 |
+|---|---|---|---|
+| Before | 1,900 | 250 at the end | 0.04 |
+| Members give up after 2 s | 3,200 | 2,900 | 0.43 |
+| Periods, with equal shares | 4,098 | 3,827 | 0.56 |
+| Periods and weights, with leftovers only at the back of the line | 5,430; 5,747 | 5,339; 5,509 | 0.79; 0.81 |
+| **The same, and leftovers wait for 2 s without a line** | 5,544 | 5,437 | 0.80 |
+| Members drop half of the trades by a hash of the id, before they sign (20 s) | 6,860 | | 1.0 |
+
+**Four fifths is about all that periods can give at this validity.** Six seconds of every twelve get in. The sides of a trade are a second apart on average, so one trade in six has a side outside. With ids that are dated a minute ahead it would be one in 48.
+
+**The period follows from the validity.** Under twice the load, the last envelope to get in has waited for half of the period. Under more than that, the end of each period is stale again.
+
+**Leftovers.** With one validator whose API was short of processor time too, refusals came late. Clients' windows then grew until whole lines went out, stale envelopes and all. Of 180,000 transactions a second, 24,000 settled a trade.
+With leftovers held back it was 38,000 of 152,000, and without any overload it is 40 in 100.
+
+**Lots lost, although they settle most.** The row was told the right share. A real member would have to learn it from validators, without a proof, and it would have to sort its trades before it signs them. One share for
+all would let a flooder shut everybody out, and one for each member would have to reach each counterparty. Guessing that from one's own matches takes minutes for a pair that trades once a second. The patch is in
+[`experiments/overload`](../experiments/overload).
+
+**Weights by the number of instructions** would let two members name each other and take everything. So each member has one share to give, however much it sends.
+
+## What it costs
+
+- In a lasting overload, later envelopes overtake a skipped one, and its transfers and cancellations wait with its instructions. A short overload or an outage changes no order.
+- A party that nobody names, such as a venue, is sure of a third of an equal part, where it had a whole one. Without instructions nothing changes.
