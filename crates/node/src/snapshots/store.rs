@@ -299,7 +299,7 @@ impl SnapshotStore {
             let deltas = (deltas.iter())
                 .filter(|delta| is_patched_for_peers(base) && delta.checkpoint().height <= wanted);
             Some(Stack::new(base, deltas))
-                .filter(|stack| stack.height() == wanted && stack.seal().is_some())
+                .filter(|stack| stack.height() == wanted && wanted > Height(0))
         })
     }
 
