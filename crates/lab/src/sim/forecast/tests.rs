@@ -15,8 +15,8 @@ struct Line {
     args: Args,
 }
 
-/// Whether something that is sent after the fault commits in time, although no honest validator has time to spare.
-fn commits_on_full_cores(case: Case) -> bool {
+/// The network when the time for a recovery is up, and when the fault ended. No honest validator has time to spare.
+fn run_on_full_cores(case: Case) -> (World, u64) {
     let mut world = build(case, &Line::parse_from(["", "--validators", "16", "--processors"]).args);
     let Prices { pairing, signing, message, byte } = Prices::REAL;
     let [pairing, signing, message, byte] =
@@ -28,18 +28,38 @@ fn commits_on_full_cores(case: Case) -> bool {
     strike(case, &mut world).unwrap();
     let from = world.now;
     world.run_for(RECOVERY_MS).unwrap();
+    (world, from)
+}
+
+/// Whether something that is sent after the fault commits in time.
+fn commits_on_full_cores(case: Case) -> bool {
+    let (world, from) = run_on_full_cores(case);
     world.chain.submissions.iter().any(|it| it.at >= from && it.height.is_some())
+}
+
+/// Whether that goes for every lane. The lab too counts a recovery until its slowest member has a commit.
+fn all_lanes_commit_on_full_cores(case: Case) -> bool {
+    let (world, from) = run_on_full_cores(case);
+    let committed =
+        world.chain.submissions.iter().filter(|it| it.at >= from && it.height.is_some());
+    world.cast.committee.validators().all(|lane| committed.clone().any(|it| it.lane == lane))
 }
 
 /// The control for those below.
 #[test]
 fn a_healthy_network_commits_on_full_cores() {
-    assert!(commits_on_full_cores(Case::Healthy));
+    assert!(all_lanes_commit_on_full_cores(Case::Healthy));
 }
 
 #[test]
 fn commits_resume_in_time_after_a_partition_on_full_cores() {
     assert!(commits_on_full_cores(Case::Partition));
+}
+
+#[test]
+#[should_panic(expected = "known issue C21")]
+fn every_lane_commits_in_time_after_a_restart_of_all_on_full_cores() {
+    assert!(all_lanes_commit_on_full_cores(Case::RestartAll), "known issue C21");
 }
 
 #[test]
