@@ -32,6 +32,7 @@ does not have was measured on one of those.
 | [Fetching blocks](fetching-blocks.md) | One type, one walk by hash and a sliding window. What is left is a pairing for each block, and two round trips for each epoch. |
 | [Surveys in the core](core-surveys.md) | A poll looks only at the peers and lanes that have changed. |
 | [What each rule of liveness is worth](rules-of-liveness.md) | Each has a transcript that fails without it. Late starters, extra turns, clocks, dead leaders in a row, and why a recovery can still take over 5 s. |
+| [Overlapping views](overlapping-views.md) | Views still follow each other. Slots by the clock beat slow leaders, draw against withholders, and lose against sitters. |
 | [Terms](terms.md) | The leader changes in every view, although one that stays for 100 s would cost slow liars more. |
 | [One budget for each peer](peer-budget.md) | A peer pays in measured time for all that it causes. |
 | [What each kind of liar cost](liars.md) | A suspect gets no turn and no trust, and a client that has been let down keeps to leads that have delivered. |

@@ -8,7 +8,7 @@ that propose at the last moment, 6.3 s if those also sit on envelopes, and 7.5 s
 **Cause.** Each dead leader costs a round of timeouts, and a slow one may take as long as an honest one far away.
 [Liars](../liars.md) and [the rules of liveness](../rules-of-liveness.md) have the figures for each kind.
 
-**Fix.** None. [Terms](../terms.md) and deputies were built, and lost or were not taken.
+**Fix.** [Deputies](../deputies.md) mend it for the dead. For slow leaders, [terms](../terms.md) and [overlapping views](../overlapping-views.md) were tried, and lost.
 
 **Tests.** The three `forecast-` runs in `.ci/seeds` are expected to fail. So are `a_congestion_makes_no_batch_wait_longer`, and
 `a_payment_that_builds_an_accounts_first_tree_allocates_no_more_than_its_work_pays_for`, for two ways in which liars and their members slow the others.
