@@ -1,9 +1,11 @@
+import json
 import shutil
+import subprocess
 
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
-from devnet import PATIENCE, Devnet
+from devnet import PATIENCE, TALLYRUN, Devnet
 from outside import ports
 
 expect.set_options(timeout=PATIENCE * 1000)
@@ -76,6 +78,21 @@ def network(tmp_path):
 def distant_network(tmp_path):
     """Far enough apart that an envelope is on its way for most of a second."""
     with Devnet(tmp_path, "--delays", "continents-half") as network:
+        yield network
+
+
+@pytest.fixture
+def hasty_network(tmp_path):
+    """Its envelopes expire after some seconds."""
+    folder = tmp_path / "net"
+    with Devnet(folder, "--validators", "1", "--accounts", "1000"):
+        genesis = json.loads((folder / "genesis.json").read_text())
+    genesis["parameters"] |= {"horizon_ms": 8_000, "max_skew_ms": 500}
+    (folder / "genesis.json").write_text(json.dumps(genesis))
+    for name in "data", "validator.key.epochs":
+        shutil.rmtree(folder / "validator-0" / name)
+    subprocess.run([TALLYRUN, "init", "--config", folder / "validator-0/config.toml"], check=True)
+    with Devnet(folder) as network:
         yield network
 
 

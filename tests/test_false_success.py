@@ -2,7 +2,6 @@
 
 import json
 import os
-import shutil
 import subprocess
 
 import pytest
@@ -58,21 +57,6 @@ def test_two_bulk_files_do_not_share_their_results(network):
         (network.folder / name).write_text(rows)
         cli(network, "submit", network.folder / name)
     assert "settled" in (network.folder / "pay.results.csv").read_text()
-
-
-@pytest.fixture
-def hasty_network(tmp_path):
-    """Its envelopes expire after some seconds."""
-    folder = tmp_path / "net"
-    with Devnet(folder, "--validators", "1", "--accounts", "1000"):
-        genesis = json.loads((folder / "genesis.json").read_text())
-    genesis["parameters"] |= {"horizon_ms": 8_000, "max_skew_ms": 500}
-    (folder / "genesis.json").write_text(json.dumps(genesis))
-    for name in "data", "validator.key.epochs":
-        shutil.rmtree(folder / "validator-0" / name)
-    subprocess.run([TALLYRUN, "init", "--config", folder / "validator-0/config.toml"], check=True)
-    with Devnet(folder) as network:
-        yield network
 
 
 def test_a_file_that_is_partly_paid_is_not_called_expired(hasty_network):

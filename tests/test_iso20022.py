@@ -13,7 +13,7 @@ import pytest
 import iso
 import readers
 import tallyrun as t
-from desk import BANK, ISSUER, VENUE, in_seconds, open_desk
+from desk import BANK, ISSUER, VENUE, Desk, in_seconds, open_desk
 from devnet import PATIENCE, eventually
 from hsm import Token
 from iso import APPLE, BAYER, NEXT_WEEK, SHELL, Office
@@ -304,7 +304,7 @@ def test_a_members_own_names_a_face_amount_and_other_currencies_go_both_ways(
     assert net.trad_dtls.sttlm_instr_prcg_addtl_dtls == "CRDT 0.00000007 XBT"
 
 
-def kill_at_random(desk, words: str, chance: random.Random, progress) -> bool:
+def kill_at_random(desk, words: str, chance: random.Random, progress, status: int = 0) -> bool:
     """Soon after it starts, or after `progress` has changed so often. False if it ended first."""
     with desk.start(words, stdout=subprocess.DEVNULL) as process:
         for _ in range(chance.randrange(4)):
@@ -313,7 +313,7 @@ def kill_at_random(desk, words: str, chance: random.Random, progress) -> bool:
                 time.sleep(0.001)
         time.sleep(chance.choice([0, chance.uniform(0, 0.05)]))
         process.kill()
-    assert process.returncode in (0, -9)
+    assert process.returncode in (status, -9)
     return process.returncode != 0
 
 
@@ -358,6 +358,30 @@ def test_a_sender_and_a_writer_that_are_killed_at_random_do_everything_once(desk
     files = [*taken.iterdir(), *seller.outbox.glob("*.xml")]
     told = [iso.etree.parse(file).findtext(".//{*}AcctOwnrTxId") for file in files]
     assert sorted(told) == sorted(quantities)
+
+
+def test_many_envelopes_in_doubt_are_each_replaced_in_its_place_once_it_has_expired(hasty_network):
+    with t.BlockingClient(t.Client(hasty_network.genesis, hasty_network.urls)) as client:
+        desk = Desk(hasty_network, client)
+        desk.run(f"upkeep create-asset {APPLE} --issuer {ISSUER}")
+        desk.run("keys new stranger.key")
+        seller, buyer = Office(desk, 1, 101), Office(desk, 2, 102)
+        # Some fail, so that a result in the wrong row would show.
+        chance = random.Random(7)
+        meant = {f"S{it}": chance.choice(["pending", "too_far_ahead"]) for it in range(8_000)}
+        for name, result in meant.items():
+            seller.instruct(
+                name, "DELI", buyer, 1, 9, day=NEXT_WEEK if result == "pending" else "2999-01-01"
+            )
+        assert set(seller.send("--key stranger.key", status=6).values()) == {"unknown"}
+        horizon = in_seconds(8)
+        eventually(lambda: client.account(0).proof.checkpoint.time > horizon)
+        journal = seller.inbox / ".journal"
+        for _ in range(4):
+            kill_at_random(desk, seller.sending, chance, lambda: journal.stat().st_size, status=3)
+        assert seller.send(status=3) == meant
+        pending = [name for name, result in meant.items() if result == "pending"]
+        assert sorted(it.reference for it in client.pending_sides(1)) == sorted(pending)
 
 
 def test_all_statements_agree_with_the_proven_balances_after_the_exporter_is_killed_within_a_set(

@@ -53,9 +53,10 @@ impl Journal {
         let ends = later_starts.chain([self.certified.len()]);
         let mut rounds =
             Vec::from_iter(starts.zip(ends).map(|(start, end)| self.round(start..end)));
-        let mut in_doubt = self.in_doubt.iter().flat_map(|envelope| {
+        let in_doubt = self.in_doubt.iter().flat_map(|envelope| {
             iter::repeat_n(Fate::Unknown(envelope.id()), envelope.content().entries.len())
         });
+        let mut in_doubt = iter::repeat_n(Fate::Unsent, self.gap.unwrap_or(0)).chain(in_doubt);
         (0..).map(move |row| {
             let mut fate = Fate::Unsent;
             let left_out = iter::once(false)

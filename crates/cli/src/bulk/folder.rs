@@ -41,6 +41,8 @@ use crate::{
 
 /// A cancellation can be overtaken by the match, and its waiver then by a part's settlement.
 const TRIES_TO_CANCEL: usize = 3;
+/// No instruction with a date moves anything, so none needs to wait for another. These have up to 2 MiB.
+const ENVELOPES_AT_ONCE: usize = 8;
 const MESSAGES_PER_LINE: usize = 10_000;
 const REFUSALS_SHOWN: usize = 100;
 
@@ -98,8 +100,12 @@ async fn take_and_send(
     session: &Session,
 ) -> Result<Option<Stop>> {
     let goal = if args.status { Goal::Nothing } else { Goal::TheRest };
-    let payer =
-        Payer { signers: &args.signers, session, assets: &Assets::of_genesis(&session.genesis) };
+    let payer = Payer {
+        signers: &args.signers,
+        session,
+        assets: &Assets::of_genesis(&session.genesis),
+        envelopes_at_once: ENVELOPES_AT_ONCE,
+    };
     let send = async |mut messages: Vec<Message>, journal: &mut Journal| {
         while !messages.is_empty() {
             let count = messages.len().min(MESSAGES_PER_LINE);

@@ -7,7 +7,7 @@
 //! folder has. So the journal also names the latest end that was verified.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeSet, VecDeque},
     ffi::OsStr,
     fmt,
     fs::{File, TryLockError},
@@ -175,8 +175,10 @@ pub(crate) struct Journal {
     pub confirmed: usize,
     /// The latest epoch that was known when it did.
     confirmed_in: Option<Epoch>,
-    /// The envelope of the rows after those, if it may have been sent.
-    pub in_doubt: Option<Envelope>,
+    /// The envelopes of the rows after those, which may have been sent. Their fates are recorded in this order.
+    pub in_doubt: VecDeque<Envelope>,
+    /// So many rows stand before those, since their envelope has expired. The next that is signed has just these.
+    pub gap: Option<usize>,
     /// What earlier runs wrote that sending would make untrue.
     pub unsent: Vec<Results>,
     /// What another round would make untrue.
@@ -213,7 +215,8 @@ impl Journal {
             messages: Vec::new(),
             confirmed: 0,
             confirmed_in: None,
-            in_doubt: None,
+            in_doubt: VecDeque::new(),
+            gap: None,
             unsent,
             failed: Vec::new(),
             latest_expiry: None,
@@ -262,38 +265,30 @@ impl Journal {
     }
 
     fn apply(&mut self, event: Event) -> Result<()> {
-        self.in_doubt = match event {
+        match event {
+            Event::Begun { .. } => {}
+            Event::Taken(messages) => self.messages.extend(messages),
             Event::Signed(bytes) => {
                 let envelope = Envelope::parse(bytes.into())?;
                 self.latest_expiry = self.latest_expiry.max(Some(envelope.content().expiry));
-                Some(envelope)
+                match self.gap.take() {
+                    Some(_) => self.in_doubt.push_front(envelope),
+                    None => self.in_doubt.push_back(envelope),
+                }
             }
             Event::Certified(result) => {
+                self.in_doubt.pop_front();
                 self.certified.push(*result);
-                None
             }
-            Event::Unsent(results) => {
-                self.unsent.push(results);
-                return Ok(());
+            Event::Expired(_) => {
+                let expired = self.in_doubt.pop_front().filter(|_| !self.in_doubt.is_empty());
+                self.gap = expired.map(|envelope| envelope.content().entries.len());
             }
-            Event::Failed(results) => {
-                self.failed.push(results);
-                return Ok(());
-            }
-            Event::Taken(messages) => {
-                self.messages.extend(messages);
-                return Ok(());
-            }
-            Event::Again { except } => {
-                self.later_rounds.push((self.certified.len(), except));
-                return Ok(());
-            }
-            Event::Ended(id) => {
-                lock(&self.log).latest_end = Some(id);
-                return Ok(());
-            }
-            Event::Begun { .. } | Event::Expired(_) => None,
-        };
+            Event::Unsent(results) => self.unsent.push(results),
+            Event::Failed(results) => self.failed.push(results),
+            Event::Again { except } => self.later_rounds.push((self.certified.len(), except)),
+            Event::Ended(id) => lock(&self.log).latest_end = Some(id),
+        }
         Ok(())
     }
 }
@@ -334,9 +329,9 @@ mod tests {
         let whole = fs::read(&path).unwrap();
         for kept in (0..whole.len()).rev().step_by(37) {
             fs::write(&path, &whole[..kept]).unwrap();
-            assert_eq!(open().in_doubt, None);
+            assert_eq!(open().in_doubt, []);
             open().record(Event::Signed(envelope.bytes().to_vec())).unwrap();
-            assert_eq!(open().in_doubt.as_ref(), Some(&envelope));
+            assert_eq!(open().in_doubt, std::slice::from_ref(&envelope));
         }
     }
 

@@ -1,9 +1,10 @@
 //! Sends a journal's rows, each once.
 
 use anyhow::{Context, Result, ensure};
+use futures::{StreamExt, stream::FuturesOrdered};
 use indicatif::{ProgressBar, ProgressStyle};
 use tallyrun_client::Verdict;
-use tallyrun_protocol::{Certified, CertifiedResult, Entry};
+use tallyrun_protocol::{Certified, CertifiedResult, Entry, Envelope};
 
 use super::{
     journal::{Event, Journal},
@@ -34,6 +35,8 @@ pub(super) struct Payer<'a> {
     pub signers: &'a Signers,
     pub session: &'a Session,
     pub assets: &'a Assets,
+    /// With more than one on their way, they may commit in any order.
+    pub envelopes_at_once: usize,
 }
 
 impl Payer<'_> {
@@ -58,14 +61,13 @@ impl Payer<'_> {
         Ok(stopped)
     }
 
-    /// One envelope at a time, because a later row may spend what an earlier one brings.
     async fn send(
         &self,
         goal: Goal,
         entries: impl ExactSizeIterator<Item = Result<Entry>>,
         journal: &mut Journal,
     ) -> Result<Option<Stop>> {
-        let Self { signers, session, assets } = *self;
+        let Self { signers, session, assets, envelopes_at_once } = *self;
         // A deceived run may have left false results.
         let stopped = confirm_all(journal, session).await;
         if stopped.is_some() || goal == Goal::Nothing {
@@ -81,31 +83,48 @@ impl Payer<'_> {
         let mut left = entries.zip(is_left).filter(|(entry, is_left)| *is_left || entry.is_err());
         // The next rows without a result, of which the first may be in doubt.
         let mut next = Vec::new();
-        // The envelope that an earlier run left may have expired in the meantime. If one of this run's
-        // does, the clock or the network is wrong, and the next would fare no better.
-        let mut signed_here = false;
+        let submit = async |envelope: Envelope, signed_here: bool| {
+            (session.client.submit(&envelope, session.timeout).await, signed_here)
+        };
+        let mut verdicts = FuturesOrdered::from_iter(
+            journal.in_doubt.iter().map(|envelope| submit(envelope.clone(), false)),
+        );
         loop {
             if let Some(stop) = confirm_all(journal, session).await {
                 return Ok(Some(stop));
             }
-            for (entry, _) in left.by_ref().take(ENVELOPE_ROWS - next.len()) {
+            let gap = journal.gap;
+            let in_doubt: usize =
+                journal.in_doubt.iter().map(|envelope| envelope.content().entries.len()).sum();
+            let wanted = (in_doubt + ENVELOPE_ROWS).saturating_sub(next.len());
+            for (entry, _) in left.by_ref().take(wanted) {
                 next.push(entry?);
             }
             if next.is_empty() {
                 return Ok(None);
             }
-            let Some(envelope) = &journal.in_doubt else {
-                let entries = &next[..rows::next_envelope(&next)];
+            ensure!(
+                gap.unwrap_or(0) + in_doubt <= next.len(),
+                "the journal has more rows than the file"
+            );
+            if gap.is_some() || in_doubt < next.len() && verdicts.len() < envelopes_at_once {
+                let entries = match gap {
+                    Some(rows) => &next[..rows],
+                    None => &next[in_doubt..][..rows::next_envelope(&next[in_doubt..])],
+                };
                 let keys = signers.keys_for(entries, session, assets).await?;
                 let envelope =
                     session.client.sign_with(entries.to_vec(), &key::as_signers(&keys)).await?;
                 journal.record(Event::Signed(envelope.bytes().to_vec()))?;
-                signed_here = true;
+                match gap {
+                    Some(_) => verdicts.push_front(submit(envelope, true)),
+                    None => verdicts.push_back(submit(envelope, true)),
+                }
                 continue;
-            };
-            let rows = envelope.content().entries.len();
-            ensure!(rows <= next.len(), "the journal has more rows than the file");
-            match session.client.submit(envelope, session.timeout).await {
+            }
+            let rows = journal.in_doubt[0].content().entries.len();
+            let (verdict, signed_here) = verdicts.next().await.expect("an envelope is in doubt");
+            match verdict {
                 Verdict::Certified(result) => {
                     journal.record(Event::Certified(result))?;
                     next.drain(..rows);
@@ -113,6 +132,8 @@ impl Payer<'_> {
                 }
                 Verdict::Expired(statements) => {
                     journal.record(Event::Expired(statements))?;
+                    // One that an earlier run left may have expired in the meantime. If one of this run's
+                    // does, the clock or the network is wrong, and the next would fare no better.
                     if signed_here {
                         // Of the file as a whole that is true only if none of its rows is done.
                         let exit = if journal.certified.is_empty() {

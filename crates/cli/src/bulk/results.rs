@@ -85,7 +85,7 @@ fn unshared_path(file: &Path, begun: Option<&Journal>) -> Result<PathBuf> {
         bail!("{} is for the results of {}; give --results FILE", usual.display(), twin.display());
     };
     let certified = journal.certified.first().map(|first| first.result.envelope);
-    let first = certified.or(journal.in_doubt.as_ref().map(Envelope::id));
+    let first = certified.or(journal.in_doubt.front().map(Envelope::id));
     let is_ours = |results: String| first.is_some_and(|id| results.contains(&id.to_string()));
     let is_free = fs::read_to_string(&usual).ok().is_none_or(is_ours);
     Ok(if is_free { usual } else { file.with_added_extension("results") })
