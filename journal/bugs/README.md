@@ -200,6 +200,7 @@ The table has the worst first. The number in an id only counts, and its letter s
 | [K24](k24-overload-passes-for-a-stall.md) | A client takes severe overload for a stalled chain, and prolongs it | fixed |
 | [K25](k25-stall-that-is-not-seen.md) | A result still waits behind expiries that more than f validators state, but no quorum | fixed |
 | [K22](k22-slowest-member-after-a-restart.md) | After a second restart of all, the slowest member waits over 5 s for its first commit | fixed |
+| [O41](o41-backlog-after-an-outage.md) | After an outage, a lane can take over 5 s to commit something new | **open** |
 | [O22](o22-slow-return-of-a-bare-quorum.md) | A bare quorum took over 5 s to commit again after power cuts | fixed |
 | [E3 = O9](e3-slow-after-loss.md) | After a spell of heavy loss, or of a line that carried next to nothing, the links stayed slow for up to 8 s | fixed |
 | [E8](e8-new-port.md) | When NATs gave the links new ports, nothing committed for 7 s | fixed |
