@@ -20,3 +20,8 @@ and socket buffers of 4 MiB. Their traffic goes through tunnels that use the sam
 
 The link abusers were left out, since the lab's abuser of that commit aborts on a padded datagram. No run with whole records broke a promise of safety.
 In the second restart, one log shows a vote after 1.6 s, but the genesis took 4.3 s to build, and the replay 4.8 s more. No snapshot had been saved yet: the first took 9.5 s to write, and came later.
+
+## The second trial
+
+**The questions.** The link abusers are still to be run. Deltas now stand on a saved genesis, and standbys no longer come in lumps: do the restart of all and the mixed liars meet their limits?
+These need the same 100 machines of 2 cores. And does `national` meet 2 s? Its 100 validators need 2 TB of memory, so it takes 100 machines of 8 cores, for one run.
