@@ -1,5 +1,6 @@
 """Members that speak only ISO 20022, on real validators. Each test has its own members."""
 
+import calendar
 import collections
 import contextlib
 import random
@@ -17,6 +18,7 @@ from desk import BANK, ISSUER, VENUE, Desk, in_seconds, open_desk
 from devnet import PATIENCE, eventually
 from hsm import Token
 from iso import APPLE, BAYER, NEXT_WEEK, SHELL, Office
+from tallyrun._hashing import digest
 
 LEIS = "FOR8UP27PHTHYVLBNG30", "W22LROWP2IHZNBB6K528"
 
@@ -190,6 +192,9 @@ def test_both_sides_learn_which_term_differs_and_a_correction_matches(offices):
     seller.instruct(
         "A2", "DELI", buyer, 10, 100, common_id="X-1", changes={"<TradDtls>": link}, **later
     )
+    seller.instruct(
+        "A3", "DELI", buyer, 11, 100, changes={"<TradDtls>": link.replace(">A<", ">A2<")}
+    )
     seller.cancel("A", "DELI")
     seller.cancel("B", "DELI")
     seller.instruct("B2", "DELI", buyer, 20, 200, **later)
@@ -198,6 +203,7 @@ def test_both_sides_learn_which_term_differs_and_a_correction_matches(offices):
         "A0": "refused",
         "A1": "refused",
         "A2": "pending",
+        "A3": "refused",
         "B": "cancelled",
         "B2": "matched",
         "cancel-A": "refused",
@@ -261,6 +267,28 @@ def test_again_does_not_double_a_trade_that_was_sent_anew_after_its_rejection(de
     for _ in range(2):
         seller.send("--again", status=3)
         assert sorted(it.reference for it in desk.client.pending_sides(28)) == ["A2", "B", "C"]
+
+    # The one that is refused uses up no number, so a further such trade still matches.
+    seller.instruct("A3", "DELI", buyer, 1, 1)
+    assert seller.send(desk.key(29), status=3)["A3"] == "unauthorized"
+    seller.send("--again", status=3)
+    for reference in ("X", "Y"):
+        buyer.instruct(reference, "RECE", seller, 1, 1)
+    assert buyer.send() == {"X": "matched", "Y": "matched"}
+
+
+def test_a_member_without_these_messages_can_work_out_the_id_from_the_manual(desk, assets, offices):
+    seller, buyer = offices(30, 31)
+    today = calendar.timegm(time.strptime(iso.TODAY, "%Y-%m-%d")) * 1_000
+    for number in range(2):
+        terms = f"30 31 {assets[APPLE]} 5 0 700 {today} {number}"
+        name = digest("iso20022-trade", terms.encode()).hex()[:36]
+        desk.run(
+            f"instruct receive 5 {APPLE} --cash 7 --account {buyer.account} --counterparty 30"
+            f" --settle-on {iso.TODAY} --trade {name}@{today + 7 * 86_400_000}"
+        )
+        seller.instruct(f"S{number}", "DELI", buyer, 5, 7)
+    assert seller.send() == {"S0": "matched", "S1": "matched"}
 
 
 def test_a_members_own_names_a_face_amount_and_other_currencies_go_both_ways(

@@ -102,6 +102,7 @@ The table has the worst first. The number in an id only counts, and its letter s
 | [R102](r102-cut-after-a-quote.md) | A bulk file that was cut off just after an opening quote lost its last flag | fixed |
 | [R103](r103-swallowed-rows.md) | A stray quote made rows of a bulk file vanish, and the command succeeded | fixed |
 | [R104](r104-again-out-of-order.md) | `submit --again` cancelled an instruction that a later row had sent | fixed |
+| [R105](r105-correction-beside-the-first.md) | An ISO 20022 correction could become a second trade, and a refusal could skip a trade's number | fixed |
 | [R55](r55-save-not-awaited.md) | Python's `Batcher` sent envelopes without saving them, if `save` was `async` | fixed |
 | [R58](r58-save-in-a-thread.md) | Python's `Batcher` did not wait for a `save` in another thread, and hung if a `save` was cancelled | fixed |
 | [R62](r62-cancelled-batcher.md) | When Python's `Batcher` was cancelled, its payments' futures never ended | fixed |

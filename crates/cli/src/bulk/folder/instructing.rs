@@ -153,11 +153,33 @@ impl Book {
             _ if message.common_id.is_some() => self.with_common_id(message, side)?,
             _ => self.with_free_id(message, side)?,
         };
+        self.check_links(message, &side)?;
         side.instruction.cash = cash.unwrap_or(side.instruction.cash);
         self.enter(reference, Sent { nth, side, own_cash, failure: None });
         Ok(Decision::Sent(
             Entry::new(Transaction::InstructDated(side.into())).with_reference(reference),
         ))
+    }
+
+    /// One that was meant as a correction must not become a second trade beside the first.
+    fn check_links(
+        &self,
+        message: &SettlementInstruction,
+        side: &DatedInstruction,
+    ) -> Result<(), Reason> {
+        for &linked in message.earlier.iter().filter(|linked| !self.withdrawn.contains(linked)) {
+            if let Some(earlier) = self.latest(linked)
+                && self.holder(&earlier.side) == Some(linked)
+                && slot(&earlier.side) != slot(side)
+            {
+                let remedy = "cancel that, or for two trades leave the link out";
+                return Err(Reason::new(
+                    "INVL",
+                    format!("Lnkgs: this would not replace {linked:?}; {remedy}"),
+                ));
+            }
+        }
+        Ok(())
     }
 
     fn with_free_id(
@@ -166,18 +188,20 @@ impl Book {
         mut side: DatedInstruction,
     ) -> Result<DatedInstruction, Reason> {
         let first = slot(&side);
-        while self.holders.contains_key(&slot(&side)) || self.spent.contains(&slot(&side)) {
-            let holder = self.holder(&side).map(|holder| {
-                self.first_seen.get(&holder).copied().unwrap_or(self.earlier_messages)
-            });
-            let (count, newest) = self.counted.entry(first).or_default();
-            *newest = holder.unwrap_or(0).max(*newest);
-            *count += 1;
-            side.instruction.trade = trade_id::derived(&side, message.trade_date, *count)
+        let (mut count, mut newest) = self.counted.get(&first).copied().unwrap_or_default();
+        loop {
+            side.instruction.trade = trade_id::derived(&side, message.trade_date, count)
                 .expect("the first id had this date");
+            if let Some(holder) = self.holder(&side) {
+                newest =
+                    newest.max(*self.first_seen.get(&holder).unwrap_or(&self.earlier_messages));
+            } else if !self.spent.contains(&slot(&side)) {
+                break;
+            }
+            count += 1;
         }
+        self.counted.insert(first, (count, newest));
         // The member may have answered a rejection with the same trade under a new `TxId`.
-        let newest = self.counted.get(&first).map_or(0, |&(_, newest)| newest);
         if self.first_seen.get(&message.reference).is_some_and(|&seen| seen < newest) {
             return Err(Reason::new(
                 "REFE",
