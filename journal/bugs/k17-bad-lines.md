@@ -27,7 +27,7 @@ envelopes; beyond those the oldest are forgotten. Under overload a new envelope 
 
 Eight seconds of loss, up to 60%, or of jitter, up to 1.5 s, did not bring about `bad-day`'s slow results among sixteen validators on the simulated clock. Ten seconds later the worst member's p99 was at most 1,204 ms.
 
-**Tests.** The seeds are in `.ci/seeds`. `an_envelope_that_is_submitted_again_keeps_its_place_in_line` failed before, and Python has it too. `new_batches_flow_within_seconds_of_a_spell_of_jitter_that_is_no_longer_than_a_test` and E10's test are expected to fail. The time to load a large state has none.
+**Tests.** The seeds are in `.ci/seeds`. `an_envelope_that_is_submitted_again_keeps_its_place_in_line` failed before, and Python has it too. `new_batches_flow_within_seconds_of_a_spell_in_which_packets_overtake_each_other` and E10's test are expected to fail. The time to load a large state has none.
 
 **Review.** The place in line was attacked by reading. Two calls with one envelope share a place; when one ends, the other takes it again at its next look. An envelope leaves the line when it expires, so it cannot hold up new ones
 for longer than its life. The places are bounded in both clients. The test that was expected to fail has gained an assertion and lost none.
@@ -40,10 +40,13 @@ gave 9.0, 7.7 and 0.4 s. Loss of 10% or 30%, and jitter of up to 300 ms, gave 0.
 
 In one run after that, `narrow-uplink` missed only its limit on the gap between commits, with 3,182 ms.
 
-Two cases are left, after which the rate rises as slowly as in E10. A spell of 2 to 5 s can end during its test, and so pass it, which gave up to 6.9 s. And reordering by 500 ms still gives up to 9.4 s. We have not shown that any of this is what `bad-day` met.
+**A spell of 2 to 5 s could end during its test,** and so pass it, after which the rate rose as slowly as in E10 and a new batch took up to 6.9 s. But such a delay of 900 ms is gone from one report to the next, where a queue
+of ours takes a second or more to drain. The rate now doubles after that, as it does after heavy loss. A new batch takes 0.4 to 2.1 s, and `new_batches_flow_within_seconds_of_a_spell_of_jitter_that_is_no_longer_than_a_test` passes.
+
+Reordering by 500 ms is left, and gives 7.5 to 9.4 s. Packets that are overtaken pass for loss, which shrinks with the rate, so each test seems to succeed. We have not shown that any of this is what `bad-day` met.
 
 ## Known issue
 
 When every line is too small for the load, commits can pause for 4 s and envelopes that were taken can expire. After bad weather,
 results can take 5 s although the network is sound again. A restart of all with 25 million accounts takes about 7 s. Sign an
-expired envelope anew. `narrow-uplink` and `bad-day` show the first two at their full size. Test: `new_batches_flow_within_seconds_of_a_spell_of_jitter_that_is_no_longer_than_a_test`.
+expired envelope anew. `narrow-uplink` and `bad-day` show the first two at their full size. Test: `new_batches_flow_within_seconds_of_a_spell_in_which_packets_overtake_each_other`.

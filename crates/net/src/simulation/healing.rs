@@ -87,9 +87,19 @@ fn a_busy_validator_s_new_batches_flow_within_seconds_of_a_spell_of_jitter() {
 
 /// Trouble that ends by itself during a test passes it.
 #[test]
-#[should_panic(expected = "known issue K17")]
 fn new_batches_flow_within_seconds_of_a_spell_of_jitter_that_is_no_longer_than_a_test() {
     let jitter = Conditions { jitter: SECOND, ..Conditions::default() };
-    let took = recovery(jitter, 3 * SECOND, 10 * BATCH_BYTES);
+    for length in [2, 3, 4, 5].map(|seconds| seconds * SECOND) {
+        let took = recovery(jitter, length, 10 * BATCH_BYTES);
+        assert!(took <= 3 * SECOND, "{took:?} after {length:?}");
+    }
+}
+
+/// A packet that is overtaken counts as lost until it comes.
+#[test]
+#[should_panic(expected = "known issue K17")]
+fn new_batches_flow_within_seconds_of_a_spell_in_which_packets_overtake_each_other() {
+    let reordering = Conditions { reordering: 500 * MS, ..Conditions::default() };
+    let took = recovery(reordering, 8 * SECOND, 10 * BATCH_BYTES);
     assert!(took <= 3 * SECOND, "known issue K17: {took:?}");
 }
