@@ -3,32 +3,47 @@
 **The problem.** Every envelope had requests of its own: one to its lead, one to each standby, and after its expiry one to each validator. A member that signs each transaction by itself paid 92 µs of the API for
 each, and holds were 13 of the API's 33 millicores at the brief's load. After an outage the inquiries crowded out new envelopes, and three fixes of that had each caused the next bug.
 
-**The answer.** One request carries up to 256 envelopes, and is answered by a stream of reports. In the validator each envelope runs through the same code as one that came alone. An envelope that follows no other
+**The answer.** One request carries up to 256 envelopes, and is answered by a stream of reports. In the validator each envelope fares as one that came alone. An envelope that follows no other
 closely still leaves at once, in the plain request, so a light client pays no wait.
 
 ## Submissions
 
-- **A group every 10 ms, and not one endless stream.** Proxies buffer a request's body, and HTTP/1.1 cannot answer before its end, so a stream would have needed groups as its fallback. It would also outlive its pass and its charge of memory.
-  What it could save is 100 requests a second for each busy client.
-- **The ingress gathers for 3 ms** after each group of signatures. Before, it checked whatever was waiting, which was one envelope until it was overloaded.
+- **A group every 20 ms, and not one endless stream.** Proxies buffer a request's body, and HTTP/1.1 cannot answer before its end, so a stream would have needed groups as its fallback. It would also outlive its pass and its charge of memory.
+  What it could save is 50 requests a second for each busy client.
+- **The ingress gathers for 8 ms** after each group of signatures. Before, it checked whatever was waiting, which was one envelope until it was overloaded.
 - **Whatever is soon over is boxed,** in the client and in the validator, since 100,000 futures wait at once.
 - **A receipt or a rescue is followed by the result** in the same stream. Otherwise a lead that sits on a group would bring a request for each envelope back.
 
-### What it gained, and what it missed
+### One transaction to an envelope
 
-`regional --validators 4 --one-per-envelope --rate 100000 --seconds 10` on 32 cores of an EPYC, one run each. **The aim of 2 s is missed.** All was certified, and no promise was broken.
+All figures are of `regional --validators 4 --one-per-envelope --rate 100000 --seconds 10`, one run each. The aim is 2 s.
 
-| The lab's threads | p50, ms | Worst member's p99, ms | The lab, cores | A validator's API, cores |
+| On 32 cores of an EPYC | p50, ms | Worst member's p99, ms | The lab, cores | A validator's API, cores |
 |---|---|---|---|---|
-| 12 | 1,384 | 10,944 | 9.8 | 1.7 |
-| 16 | 1,352 | 13,824 | 11.3 | 1.7 |
-| 24 | 6,816 | 22,016 | 12.8 | 1.1 |
+| A future for each envelope, and all members on 12 threads | 1,384 | 10,944 | 9.8 | 1.7 |
+| on 24 threads | 6,816 | 22,016 | 12.8 | 1.1 |
+| A convoy, and members on 16 runtimes of one thread | 1,056 | 5,024 | 10.7 | 1.5 |
 
-With 16 threads, 60 s of that load took 148 s. The wrong guess was that the lab only lacked threads. It takes 100 µs for an envelope, of which over half are its 1.7 signatures, and it sends late. With 24 threads, two fifths of its time
-went to the kernel, for fresh pages and for threads that wait for each other. Its hundred members share one runtime's timers, one verifier and one record.
+**The lab sent late.** The wrong guess was that it lacked threads. Its hundred members shared one runtime's timers and one verifier, and with 24 threads two fifths of its time went to the kernel. Each few members
+now have a thread and a verifier of their own, and leave 2.5 ms late on average.
 
-The four APIs together take some 70 to 90 µs for an envelope and its hold there, with four threads each. With one thread each and IFMA, at 25,000 a second, they take about half of that, where they took 150 µs before at 10,000.
-So their threads probably contend too: each envelope takes the locks of the status, the tickets and the registry about twenty times. The next steps are to take those once for a group, and to give each few members a runtime of their own.
+**A convoy.** Each envelope had a future, two timers and about twenty locks. Now the envelopes of a group take each step together (`api/envelopes/convoy.rs`), and one gets a future only when something unusual
+happens to it. So all refusals and searches are still written once. A group's head waits for its first reports, and holds get no receipts, so a group of holds takes one write where it took three.
+The API then does more holds in less time, but the second wrong guess was that locks were most of its cost: the profile is flat, and mostly cache misses.
+
+**One refusal set a client back for seconds.** A lane's first credit lasts for 0.65 s of this load, which is just before the first results renew it. The client's window then opened from one envelope, and took thirteen
+doublings to get back to 5,000 a second. Its second step is now a sixteenth of what it had on its way. At 135,000 a second, with slowed clocks, the worst member's p99 fell from 2,224 to 1,432 ms.
+
+**The roofline,** in µs for an envelope with its hold. The least is reasoned.
+
+| Part | Least | Now, with AVX2 |
+|---|---|---|
+| The member's 1.7 signatures, by `ed25519-dalek` at 23 µs. `ring` took 33 | 39 | about 55 |
+| The rest of the client, and the lab's record | 6 | about 50 |
+| The API: signatures | 7 | about 13 |
+| The API: parsing twice, two proofs, tables, HTTP/2 | 8 | about 45 |
+
+**250,000 a second cannot be reached on these lines.** Such an envelope has 245 bytes, a block holds 8 MiB, and six blocks are made in a second. That is 205,000.
 
 ## Holds
 

@@ -10,7 +10,8 @@ decides its member's p99, and among thirty members with a lying home some have o
 
 **Fix.** A standby's report of a rescue now tells the client that sharing is unsafe, unless it comes too early to be true or from a validator that is avoided.
 
-- For the next 30 s each envelope draws its own standbys. Their holds still travel together.
+- Each envelope draws its own standbys for 1.5 s, and for 30 s once the result has proven the lead late. Their holds still travel together. At first the report alone brought the 30 s, but a healthy chain
+  rescues one envelope in a hundred needlessly, so many clients would never have shared.
 - Envelopes that had shared theirs, and went to the same lead before the rescued one, go to the rescuer too. That is a second before their next round.
 
 **What was tried.** The worst member's p99 in ms, by `forecast --members --validators 40 --seconds 16` with the seeds 1 and 2. Any change reshuffles the chain, which moves a figure by up to 500 ms,
@@ -27,6 +28,11 @@ so the last column has the mean excess over the worst second's p99 of all member
 
 In the last row every envelope followed a rescue, which made half as many copies again. Now only those do that shared their standbys.
 
+On real processes, with the seed 81723, the mixed gang then gave 3,488 ms, and `withholder` 2,544 where 9f4fade gave 2,736. Those are single runs.
+
+**`sitter` still adds 0.7 to 1.7 s** to what its slow leaders cost alone, since a rescue must wait for one of their blocks to pass the envelope by. Three further changes each moved it by under 200 ms in three seeds: an avoided home as a
+fourth standby, two more standbys while the lead is not the home, and not waiting for the execution of what was proposed before the hold.
+
 **Tests.** The client's transcript `liars.txt`. The simulator's members now gather by the client's own code.
 
-**Cost.** One false report makes a client's holds cost the validators what they did in 0.3.0 for 30 s, and has a few hundred milliseconds of its envelopes ordered twice. The liar is then avoided.
+**Cost.** One false report makes a client's holds cost the validators what they did in 0.3.0 for 1.5 s, and has a few hundred milliseconds of its envelopes ordered twice. The liar is then avoided.

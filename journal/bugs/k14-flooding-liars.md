@@ -34,6 +34,7 @@ And only junk that no other validator can have caused is proof. A frame that is 
 |---|---|---|---|---|
 | `link-abuser` | 40 | 2 times | 3,632, all from silent leaders in the first second | none |
 | `chatterer` | 16 | 3 times | 3,232 | none |
+| `chatterer`, beside a compiler | 16 | not at all | **5,248** | not counted |
 | `chatterer`, without the rule for each other's lanes | 16 | not at all | **14,784** | 3 |
 
 Since then, a deputy leads in the place of a suspect, or of a peer that is cut off. These are single runs of `liars --validators 40 --loss 0.1 --seconds 20 --seed 81723` on 32 quiet EPYC cores.
@@ -46,7 +47,7 @@ Since then, a deputy leads in the place of a suspect, or of a peer that is cut o
 | `junk` | 3,280 | **3,808** |
 | mixed | 3,840 | **5,280** |
 
-`link-abuser` gave **3,680** in 12 s with slowed clocks, and under 2,100 for all members together from the second second on. The last three are worse by more than a tenth, and we have not found why. The later build also has a longer tick, holds in groups and wider windows, and so short a run varies much with its first leaders.
+`link-abuser` gave **3,680** in 12 s with slowed clocks, and under 2,100 for all members together from the second second on. The last three were worse by more than a tenth, which was [E20](e20-standbys-in-lumps.md) and, for `junk`, C55. After E20, `link-abuser` gave 2,656 in 8 s with slowed clocks.
 
 The `chatterer` is new. It floods as the `link-abuser` does, but with true messages, so that the rules for a peer against which nothing is proven stay under test.
 

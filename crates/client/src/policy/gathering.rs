@@ -2,10 +2,6 @@
 
 use tallyrun_protocol::timing::HOLD_GROUP_MS;
 
-/// For this long after a rescue, each envelope draws its own standbys. Shared ones are as often all liars, or
-/// all far away, but then for a whole group at once, which decides the worst member's wait.
-const ALERT_MS: u64 = 30_000;
-
 #[derive(Default)]
 pub(super) struct Gathering {
     alert_until: u64,
@@ -16,8 +12,9 @@ pub(super) struct Gathering {
 }
 
 impl Gathering {
-    pub(super) fn alert(&mut self, now: u64) {
-        self.alert_until = now + ALERT_MS;
+    /// No lot is shared before that time.
+    pub(super) fn alert(&mut self, until: u64) {
+        self.alert_until = self.alert_until.max(until);
     }
 
     /// Whether an envelope of that time may have had the lot of another.

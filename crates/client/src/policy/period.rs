@@ -67,7 +67,7 @@ pub(super) struct Overload {
 impl Overload {
     /// An envelope that is not left over finds no room.
     pub(super) fn note_wait(&mut self, period: Option<Period>, now: u64) {
-        self.leftovers = Some(Window::closed(now + WAVE_MS, STEP_MS, None));
+        self.leftovers = Some(Window::closed(now + WAVE_MS, STEP_MS, 0, None));
         if period.is_some_and(|period| now >= period.began + period.length_ms / LONG_PARTS) {
             self.long_wait = Some(now);
         }

@@ -5,6 +5,7 @@
 //! standbys alike. After a pause it opens for one envelope. A validator refuses at once, so a round trip
 //! without a refusal shows that there was room, and the window then doubles, as in TCP's slow start.
 //! Each time, a validator therefore has to refuse about as many envelopes as it has taken, and one more.
+//! A client with thousands on their way would need seconds of that, so its second step follows their number.
 //!
 //! Each validator has a window of its own, so a liar can close none but its own.
 
@@ -14,6 +15,8 @@ use tallyrun_protocol::api::Problem;
 const SHORTEST_STEP_MS: u64 = 100;
 /// An answer that took longer than this has waited for something else than the line.
 const LONGEST_STEP_MS: u64 = 1_000;
+/// The window's unit is one for each so many envelopes that the validator was leading when it refused.
+const LED_PER_UNIT: u64 = 32;
 
 pub(super) struct Window {
     /// When it may open, and once it has, when it did.
@@ -21,21 +24,33 @@ pub(super) struct Window {
     /// How long a refusal takes to come back.
     step_ms: u64,
     sent: u64,
+    /// How many envelopes count as one, after the first.
+    unit: u64,
     /// What closed it, unless that was a failure.
     refusal: Option<Problem>,
 }
 
 impl Window {
-    pub(super) fn closed(until: u64, answer_took_ms: u64, refusal: Option<Problem>) -> Self {
+    pub(super) fn closed(
+        until: u64,
+        answer_took_ms: u64,
+        led: u64,
+        refusal: Option<Problem>,
+    ) -> Self {
         let step_ms = answer_took_ms.clamp(SHORTEST_STEP_MS, LONGEST_STEP_MS);
-        Self { opens: until, step_ms, sent: 0, refusal }
+        let unit = (led / LED_PER_UNIT).max(1);
+        Self { opens: until, step_ms, sent: 0, unit, refusal }
     }
 
     pub(super) fn room(&self, now: u64) -> u64 {
         if now < self.opens {
             return 0;
         }
-        2_u64.saturating_pow(self.steps(now)).saturating_sub(self.sent)
+        let size = match self.steps(now) {
+            0 => 1,
+            steps => 2_u64.saturating_pow(steps).saturating_mul(self.unit),
+        };
+        size.saturating_sub(self.sent)
     }
 
     pub(super) fn send(&mut self, now: u64) {

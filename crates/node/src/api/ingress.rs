@@ -29,7 +29,8 @@ use crate::{
     runtime::clock,
 };
 
-const MAX_WAITING: usize = 4_096;
+/// A third of a second of the most that a lane takes, since a refusal sets a busy client back for longer.
+const MAX_WAITING: usize = 16_384;
 const MAX_GROUP: usize = 256;
 /// A signature in a group takes a fraction of its time alone. So the next group gets this long to gather, unless
 /// it is full. Only an envelope that closely follows another waits for that.
