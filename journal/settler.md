@@ -61,3 +61,19 @@ The first settler did 7,500 legs a second.
 | A lane takes 2 MiB of one party at a time | Its envelopes go through all validators | Not measured apart |
 | It waited for a whole round, and then read every account again | It plans whenever a block makes room, and applies the chain's postings to what it has read once | Both together: 35,000 to 40,000 legs a second |
 | A round ended at the first envelope that needed another's gains. With real funding that was always the second | Each is planned on what is surely there | 96% of the large day in 10 round trips, where it took 254 |
+| A block takes little of its five heaviest lanes unless the others have as much, so large envelopes held up the members behind them | Envelopes of 240 legs, and a window that closes when their results come late | No more legs a second, but 0.1 to 0.2 s for everybody else |
+
+`tallyrun-lab run scenarios/clearing-day.toml`, and `clearing-day-crash`, on an idle AMD EPYC with 32 virtual cores. Each is one run.
+
+| Settler | Validators | First and last net, s after the date | Worst member's p99, ms |
+|---|---|---|---|
+| 950 legs, and a window by the age of blocks | 4 | 25.9, 50.4 | 844 |
+| | 16 | 28.4, 57.2 | 1,936, and **2,064 in the minute after the date** |
+| | 16, a third killed | 32.1, 62.0 | 1,776 |
+| Today's, at c53a65d3 | 16 | 28.9, 56.3 | 1,752 |
+| | 16, a third killed | 32.9, 58.7 | 1,768 |
+
+That meets both limits, but it is 37,000 legs a second where half of each block would be 88,000. Falling due costs the members nothing, and settling takes them from 1.0 s to 1.75. In the first runs among 16 the added wait was before the proposal,
+and among four there was none. We take that for the limit on heavy lanes. We expected small envelopes to lift it, and they did not, so the cause is not shown. The age of blocks was the wrong signal in any case, since it does not see a queue in a lane.
+
+On the same machine `tallyrun-lab exec --workload booked --accounts 1000000` does 2.85 million `book`s a second on 8 threads.

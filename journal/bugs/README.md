@@ -213,7 +213,7 @@ The table has the worst first. The number in an id only counts, and its letter s
 | [C24](c24-turn-owed-after-healing.md) | Commits can resume just too late if an honest leader owes a turn from the outage | fixed |
 | [C26](c26-request-put-off.md) | A liar could put off a voter's request for batches, and so make an honest leader give up its turn | fixed |
 | [C27](c27-doubted-way-back.md) | After a jump that all believed, validators doubted the way back, and refused one another's blocks | fixed |
-| [L15](l15-slow-settler.md) | A million nets took over two minutes to settle | **open** |
+| [L15](l15-slow-settler.md) | A million nets took over two minutes to settle | fixed |
 | [L16](l16-greedy-settler.md) | After a default, the settler left twice as much unsettled as it had to | fixed |
 | [L17](l17-rest-after-an-outage.md) | After an outage the settler rested for as long again | fixed |
 | [K17](k17-bad-lines.md) | On bad or narrow lines, envelopes expire and recovery is slow | **open, in part** |

@@ -1,11 +1,11 @@
-# L15: a million nets take over two minutes to settle
+# L15: a million nets took over two minutes to settle
 
-**Open.** `tallyrun-lab run scenarios/clearing-day.toml --validators 4 --seed 1` at 5a46c5f failed with "nets are left 120s after their date". That was one run, with all validators, the load and the settler on five cores of a busy machine.
-The members' load met its limits: the worst member's 99th percentile was 1,368 ms, and 1,448 ms in the minute after the date. No promise was broken.
+**How it showed.** `tallyrun-lab run scenarios/clearing-day.toml --validators 4 --seed 1` at 5a46c5f failed with "nets are left 120s after their date". About 7,500 settled in a second.
 
-By the growth of the holdings, the first net settled some 20 s after the date, and then about 7,500 did in a second.
+**Cause.** The settler sent a round of 15,200 legs through one lane, waited until all of it was certified, and then read every account again. A round took about 2 s.
 
-- A million take 123 blocks to fall due, which at six blocks a second is those 20 s. The settler waits for the last, since it must know a member's losses before it pays its gains.
-- A round has 15,200 legs, and the next is planned only when all of it is certified. So a round took about 2 s.
+**Fix.** It sends through all lanes, plans whenever a block makes room, and follows balances in the chain. Among 16 validators the last net now settles 56 s after the date, or 59 s with a third killed. [The figures](../settler.md#how-fast).
 
-We have not traced a round. It is 4 MiB of work in one lane, and [a heavy lane is held back](../heavy-lanes.md). The first thing to try is to send its envelopes through several validators, and the second to plan the next round while one travels.
+**Test.** That scenario and `clearing-day-crash`, in `.ci/all-scenarios`. The lab's settler is now as far from the other validators as a member is, where it used to be next to all of them.
+
+**Cost.** While it settles, other payments take up to 1.8 s and not 1.0. Validators without spare cores fare much worse: with four of them and the load on four busy cores, payments took 20 s while the nets fell due.
