@@ -62,7 +62,19 @@ The least is reasoned, for 100 validators on an idle core of 2.6 GHz. The slowed
 | The allocator, copies, maps and the rest | | 0 | 36 | 24 | |
 | **All** | | **19** | **153** | **110** | **3.4** |
 
-The next gains are packets of 1,500 bytes where the path carries them, which is a sixth fewer, and one write for each view instead of two.
+By call graphs among 64 validators, with slowed clocks, the thread has 23% in BLS, 20% in sending, 19% in receiving, 7% in decoding batches and 4% in the log. No function outside BLS has over 5%.
+
+**Fewer wake-ups again.** The tick became 16 ms from 57 validators on. Ordering sleeps through envelopes that join a batch which is already gathering, the ingress sets no timer after a lone check, and a busy client's lone
+envelope takes one request and not two. These were not measured apart. Together with [convoys](groups.md#one-transaction-to-an-envelope), and with `ride-with-beats` but without the joint product, two runs each
+on an EPYC without IFMA, whose host held its cores back, gave:
+
+| Build | Ordering | Signatures | Execute | API | All five threads | Worst member's p99, ms |
+|---|---|---|---|---|---|---|
+| 9f4fade | 130; 132 | 90; 89 | 66; 62 | 51; 51 | 346; 344 | 1,896; 1,408 |
+| New | 89; 92 | 55; 55 | 60; 62 | 44; 43 | 255; 259 | 1,200; 1,160 |
+| with a batch every 100 ms, once | 87 | 57 | 62 | 42 | 254 | 1,272 |
+
+**That is 0.74, where the aim is 0.6.** Many clients did not share standbys in those runs, because of [needless rescues](bugs/e20-standbys-in-lumps.md), which has been mended since.
 
 ## Two trade-offs
 
@@ -83,6 +95,9 @@ So it gains 8%, and most in execution and the API. It stays a choice, since it c
 
 - **Datagrams outside QUIC** saved 14 of a validator's 275 among 100, with slowed clocks. That is not worth nonces and a window against replays of our own. It is in [`experiments/cpu`](../experiments/cpu).
 - **Sending a batch to all only after two thirds of a round** of silence, and not one third, gained nothing in the quiet runs: 80 and 80 against 84, 86 and 80, with as many packets. The other rows of the table have it, and the code does not.
+- **Letting a batch wait for a beat that is near** cut a validator's writes from 1,128 to 872 a second in a forecast among 64, at the same wait. But a batch that goes to all takes the place of a beat, so it
+  adds messages, and two tests of full cores then failed. The simulator prices messages and not writes, so it may well gain on a real machine. It is in [`experiments/cpu`](../experiments/cpu).
+- One write for each view would need beats half as often, and so find a dead leader 120 ms later. Packets of 1,500 bytes would save a seventh of the packets but no write, which we reckon at one millicore. We built neither.
 - Far longer packets would be free on one machine, and of no use between continents. We did not build them.
 
 **A wrong guess.** The first profile was taken on cores that were full, where a thread is woken less often and does more each time. Beside it the changes seemed to gain nothing.
