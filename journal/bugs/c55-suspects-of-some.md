@@ -23,6 +23,13 @@ Also, a suspect's block was admitted if anybody else passed it on. Its author th
 | or none once anybody is benched, which also failed a seed of `sim-mute-leaders` | 2,811 | | 3,036 |
 | or none once a suspect is benched or has just missed its turn, which was taken | 2,775 | | 3,241 |
 
+Single seeds of one build differ by half, so we compared again over seeds 1 to 8, once the client's shared standbys had been mended too:
+
+| | `junk` | `mixed` | `withholder` |
+|---|---|---|---|
+| Release 0.3.0 | 2,737 | 2,992 | 3,702 |
+| With the fix | 2,750 | 3,064 | 3,408 |
+
 **Tests.** `a_suspect_s_block_that_another_passes_on_does_not_fail_its_deputy_s_view` and `once_a_suspect_has_missed_a_turn_those_of_other_suspects_are_given_up_at_once`.
 
 **Cost.** While a suspect is benched, each other one that is heard fails one view, of one message delay.

@@ -13,7 +13,20 @@ The other 800 were then run again.
 
 So about one seed in 500 fails, and any change to the protocol changes which.
 
-**Cause.** Not established. In the last two, blocks commit throughout, and batches have up to 150 KB. In seed 232 the late lane has a backlog, and moves by 18 batches in 22 blocks. It stands still for six blocks in a row,
-and later for four. Whether the links or the lane's credit hold it back was not measured.
+Seed 910370, and seed 5542 of `--epochs --liars mute-leader --validators 5`, fail in the same way without a long chain.
+
+**Cause.** All but 574, which was not traced, draw the simulator's tight limits. A block is then 512 KiB, and only two may be uncertified, so about every other block is empty, and the load is near what the chain can carry.
+Validators still let [five blocks](c56-unsealed-backlog.md) wait, beside the f fullest lanes, as if that were a second's work. It takes three or four. With the default limits eight blocks may be uncertified.
+
+**What has been tried,** on 250 seeds of ten validators that were all given those limits:
+
+| | Over 5 s | p99, ms |
+|---|---|---|
+| As it is | 4 | 4,420 |
+| A lane takes no more than it may seal | 4 | 4,440 |
+| No more waits than may be uncertified | 0, and the worst took 4,920 ms | 4,000 |
+| Both | 0, and the worst took 4,900 ms | 4,400 |
+
+So the third row makes it rarer, and does not end it. It has not been taken yet.
 
 **Test.** `sim-late-lane` in `.ci/seeds` searches until a seed fails for this reason. `sim-lost-disk` still demands that the first 200 pass, so a change can make it fail by chance.
