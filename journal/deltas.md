@@ -32,9 +32,25 @@ Loading the snapshot and then applying the deltas would hash everything twice, a
 of 200 s, the load took 8 s on five busy cores: 35% for decoding the snapshot, 16% for the patches, 13% for hashing and 13% for the system's clearing of pages.
 Generating the genesis alone took 6 s there.
 
-**Both scenarios have so far missed their limits on time.** They have run only on five cores of a busy machine, which they shared with the load. `huge-restart` answered after 14 and 16 s, where 10 are allowed.
-In the second run the load took 11.6 s, and 10.7 s again from a cold cache. `large-join` stayed within 8,288 and 8,937 MiB, but answered after 57 s before the window below was widened, and after 61 s in a run that lacked the cores
-for its load. In that one no peer had finished its first snapshot, which took 80 s: a snapshot gets one turn of 3 MiB between two blocks, so it crawls while execution never rests. That run also left accepted envelopes without a proof.
+On five cores of a busy machine, which they shared with the load, `huge-restart` answered after 14 and 16 s, and `large-join` after 57 and 61 s. These are single runs on an EPYC with 32 cores:
+
+| | First answer | Limit | Peak memory | |
+|---|---|---|---|---|
+| `huge-restart` (ee2ac51c, seed 2649512483) | **3.6 s** | 10 s | 21,222 MiB | The load took 2.5 s. The host withheld a third of the time that our threads asked for, so only 370,000 transactions a second were carried |
+| Its folder again, from a cold cache | 7.5 s | | | It read up to 3,862 MiB. This is the time until it was healthy, without load |
+| `large-join` (4ceecd17, seed 2708004982) | **19.5 s** | 30 s | 8,252 MiB | The download took 15.2 s |
+
+## Snapshots while execution never rests
+
+A snapshot got one turn of 3 MiB between two blocks, and so took 80 s for 100 million accounts on starved cores. A turn now lasts for an eighth of the wait for it, if that is longer. And accounts are encoded four bytes at a
+time, which saved 50 million in 2.9 s instead of 4.3. We did not measure the longer turns by themselves. On the starved host above, 250 million still took 59 and 79 s. Its blocks were small, so the waits were short, and the writer rests for half its time.
+
+## A young network
+
+When 100 validators with two cores each restarted 15 s after a genesis of 25 million accounts, they built that for 4.3 s and replayed for 4.8 s, since deltas had nothing to follow. Patching the genesis as it is built would
+not help a real one, whose file is the slow part. So a large genesis is saved as soon as it is built, and deltas follow that.
+
+One such validator, on two cores that it shared with a load of 40,000 a second and with its first snapshot put off, answered after 6.0 and 3.8 s before, and after 2.8 and 2.7 s now. A transaction that was sent after the restart committed after 8.0 and 4.7 s, and now after 5.7 and 3.8 s. We have not run the hundred again.
 
 ## A new disk
 

@@ -27,6 +27,8 @@ first two rows had 18,500 and 45 s. In the others the members had three threads 
 | **The same, and leftovers wait for 2 s without a line** | 5,544 | 5,437 | 0.80 |
 | Members drop half of the trades by a hash of the id, before they sign (20 s) | 6,860 | | 1.0 |
 
+**The margin is thin, and needs clients with processor time to spare.** Each envelope in line looks for room by itself. With the members as they are, on two threads of those five cores, they sent 200 ms late and `matched-overload` **missed,** with 0.61.
+
 **Four fifths is about all that periods can give at this validity.** Six seconds of every twelve get in. The sides of a trade are a second apart on average, so one trade in six has a side outside. With ids that are dated a minute ahead it would be one in 48.
 
 **The period follows from the validity.** Under twice the load, the last envelope to get in has waited for half of the period. Under more than that, the end of each period is stale again.
