@@ -82,3 +82,25 @@ takes 10 ms there, so snapshots may still show in the last minutes of a long run
 One hour at 25,000 transfers and trades a second, on five cores of a busy machine, certified all of its 152 million transactions with no violation, in 2,426 MiB, which is 0.82 of the formula. But it **missed** the rest.
 398,919 transactions were refused once, the worst member's p99 was 2,096 ms, and that of the last ten minutes was 3.4 times that of the first. Other work shared those cores unevenly, so the hour
 at 40,000 on a quiet machine is still to be run.
+
+## At 200,000 a second
+
+`whole-day --rate 200000 --seconds 420` ran once on a quiet EPYC with 32 cores (77c20ea6, seed 298509830). To save time, members sent their closing cancellations 16 envelopes at a time, and the checker stopped when they had. It had
+found nothing in the first 1,672 blocks, which is about 265 s.
+
+| | |
+|---|---|
+| Certified | All 142 million, of which 98.3% settled |
+| Worst member's p99 | 1,088 ms. In the last sixth it was 0.78 of the first's |
+| The median second's p99, in each 35 s | 824 to 852 ms |
+| The index's files, each minute | 8, 6, 7, 6, 14, 6, 8 |
+| A search of all history, with HTTP | 0.8 to 1.6 ms |
+| All files | They rose to between 218 and 247, where retention held them |
+| Peak memory | 2,509 MiB after 70 s, and 3,758 at the end. Holdings grow by three million a minute in this load. As far as the checker counted them, it was at most 0.94 of the formula |
+| Refused once | 70,684 transactions, which **misses** the scenario's limit of none. We did not record when |
+
+**Ten minutes have no report.** That run met a starved host, and was cut off five minutes after its load. Its index had 4 to 10 files throughout, and from the second minute a search took 0.8 to 3.1 ms.
+
+The folder took 9 to 13 GB although its budget is 2,000 MiB. Retention keeps all blocks since the older snapshot, and snapshots of this size last for two minutes.
+
+The memory formula keeps its 500 and 200 bytes for instructions, although they hold only 208 and 121. With those it would have been a fifth below the peak.
