@@ -56,3 +56,14 @@ The rest is at 5a46c5f, on five cores of a Xeon with a load average of 15 to 47 
 | `appoint` | 32 | 0.15 |
 
 A leg and a waiver pay mostly for the room of their two events.
+
+## The main job beside them
+
+`tallyrun-lab exec --workload market --accounts 1000000 --threads 4`, alternately, on four cores of a shared machine, in thousands a second. The later commit has all other changes of its release too.
+
+| Commit | Serial | 4 threads |
+|---|---|---|
+| 9f4fade | 421; 542; 417 | 1,142; 1,546; 1,106 |
+| 5852b83 | 378; 394; 368 | 1,281; 1,192; 1,098 |
+
+On four threads that is within the noise. Serially it is a tenth slower in each pair, or more, and we have not found out why.

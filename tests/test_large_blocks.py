@@ -24,7 +24,7 @@ from known_issue import KnownIssue
 from retired_quorum import certify
 from tallyrun._codec import U64, decode_as, encode
 from tallyrun._hashing import tree_root
-from tallyrun._limits import MAX_NOTICE_ITEMS, MAX_PAGE_BYTES, MAX_TRANSACTIONS
+from tallyrun._limits import MAX_BLOCK_BYTES, MAX_NOTICE_ITEMS, MAX_PAGE_BYTES, MAX_TRANSACTIONS
 from tallyrun.envelope import id_of
 from tallyrun.proofs import CheckpointProof, EnvelopeResult
 
@@ -81,8 +81,8 @@ async def test_a_follower_decodes_only_the_envelope_that_it_has_reached(
 class LargestBlocks:
     """A made-up chain, since no network can be steered to the very limit of the rules.
 
-    By turns, a block has the most transactions, or the most bytes and endings. Each is a little
-    more than the rules allow, as its envelopes' own work is not counted.
+    By turns, a block has the most transactions, the most endings, or the most bytes, in events.
+    Each is a little more than the rules allow, as its envelopes' own work is not counted.
     """
 
     def __init__(self, network: Devnet, length: int) -> None:
@@ -95,19 +95,20 @@ class LargestBlocks:
             [first] = decode_as(tuple[t.CertifiedBlock, ...], answer.read())
         checkpoint = first.proof.checkpoint
         for height in range(1, length + 1):
-            block = self._of_payments() if height % 2 else self._of_instructions(height)
+            block = [self._of_events, self._of_payments, self._of_instructions][height % 3](height)
             checkpoint = replace(checkpoint, height=height, results_root=tree_root(block.leaves))
             proof = CheckpointProof((), certify(network.genesis, checkpoint, range(1)))
             self.pages[height] = b"\1" + encode(replace(block, proof=proof))
             checkpoint = replace(checkpoint, previous=checkpoint.id)
-        assert max(map(len, self.pages.values())) > 0.95 * MAX_BYTES_WITHOUT_EVENTS
+        most_bytes = MAX_BLOCK_BYTES if length > 2 else MAX_BYTES_WITHOUT_EVENTS
+        assert max(map(len, self.pages.values())) > 0.95 * most_bytes
 
     def envelope(self, entries: list[bytes]) -> bytes:
         """With a signature of zeros, which no follower looks at."""
         head = self._network_id + b"\0" + encode(time.time_ns(), U64) + b"\1" + bytes(32)
         return head + encode(len(entries), U64) + b"".join(entries) + b"\1" + bytes(64)
 
-    def _of_payments(self) -> t.CertifiedBlock:
+    def _of_payments(self, _: int) -> t.CertifiedBlock:
         payments = [entry(t.Transfer(2**31, 2**31 + 1, t.CASH, 1))] * MAX_TRANSACTIONS
         return self._block(payments, t.Outcome.UNKNOWN_ACCOUNT, ())
 
@@ -132,8 +133,30 @@ class LargestBlocks:
         self.endings += MAX_ENDINGS
         return self._block(pending, t.Outcome.PENDING, notices)
 
+    def _of_events(self, height: int) -> t.CertifiedBlock:
+        """Dated instructions end in the longest way, and the most obligations fall due."""
+        most, party, asset, turns = 2**64 - 1, 2**31, 2**18, 2 * 8_192
+        trade = ("#" * 16).ljust(38, "-") + "@" + "9" * 13
+        side = t.Instruction(
+            party, t.Side.DELIVER, party, party + 1, asset, most, most, trade, most
+        )
+        ended = t.InstructionEnded(t.CancelledUnmatched(), side.dated(most, currency=asset + 1))
+        sides = (t.Obligor(party + nth, party, t.Mark.NONE) for nth in range(2))
+        terms = (asset, asset + 1, most, -(2**100), -(2**100), 2**60, False, trade, 2**42)
+        due = t.ObligationChanged(t.Change.DUE, t.Obligation(b"#" * 32, *sides, *terms))
+        events = [encode(t.Event(2**17, (), "r" * 35, what)) for what in (ended, due)]
+        notices = tuple(
+            encode(party, U64)
+            + encode(most - nth, U64)
+            + b"\0\1"
+            + events[nth < turns].replace(b"#" * 16, b"%08d%08d" % (height, nth))
+            for nth in range(MAX_NOTICE_ITEMS)
+        )
+        refused = entry(t.Instruction(0, t.Side.DELIVER, 0, 1, 1, 1, 1, "-" * 44, 2**42))
+        return self._block([refused] * (MAX_TRANSACTIONS // 4), t.Outcome.UNAUTHORIZED, notices)
+
     def _block(self, entries: list[bytes], outcome: t.Outcome, notices: tuple) -> t.CertifiedBlock:
-        work = len(entries[0]) + (16 if outcome == t.Outcome.PENDING else 0)
+        work = len(entries[0]) + (16 if notices else 0)
         results, envelopes, each = [], [], 240_000 // work
         for first in range(0, len(entries), each):
             some = entries[first : first + each]

@@ -217,6 +217,7 @@ The table has the worst first. The number in an id only counts, and its letter s
 | [L15](l15-slow-settler.md) | A million nets took over two minutes to settle | fixed |
 | [L16](l16-greedy-settler.md) | After a default, the settler left twice as much unsettled as it had to | fixed |
 | [L17](l17-rest-after-an-outage.md) | After an outage the settler rested for as long again | fixed |
+| [L18](l18-exporters-freed-memory.md) | The exporter took over 512 MiB on the largest block of events | fixed |
 | [K17](k17-bad-lines.md) | On bad or narrow lines, envelopes expire and recovery is slow | **open, in part** |
 | [C8](c8-reflected-gaps.md) | Gaps in liars' lanes made honest validators flood each other | fixed |
 | [C36](c36-gap-closed-by-another-fork.md) | A liar's gap counted as closed if another fork of its lane was as long | fixed |
