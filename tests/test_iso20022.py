@@ -332,6 +332,26 @@ def test_a_members_own_names_a_face_amount_and_other_currencies_go_both_ways(
     assert net.trad_dtls.sttlm_instr_prcg_addtl_dtls == "CRDT 0.00000007 XBT"
 
 
+def test_a_free_delivery_too_large_for_units_fails_since_yesterday_on_a_frozen_account(
+    desk, offices
+):
+    seller, buyer = offices(32, 33)
+    yesterday = time.strftime("%F", time.gmtime(time.time() - 86_400))
+    terms = {"quantity": 2**64 - 1, "cash": 0, "changes": {"APMT": "FREE", iso.TODAY: yesterday}}
+    seller.instruct("S", "DELI", buyer, **terms)
+    buyer.instruct("B", "RECE", seller, **terms)
+    for office in (seller, buyer):
+        office.send()
+    desk.run(f"upkeep freeze {buyer.account}")
+    [(kind, advice)] = seller.collect()
+    assert iso.gist(kind, advice) == "S: mtchd, flng BLOC LACK"
+    assert advice.tx_dtls.sttlm_qty.qty.dgtl_tkn_unit == 2**64 - 1
+    assert (advice.tx_dtls.pmt.value, advice.tx_dtls.sttlm_amt) == ("FREE", None)
+    (_, holdings), (_, postings) = seller.collect("statements --account 132")
+    assert [it.fin_instrm_id.othr_id[0].id for it in holdings.bal_for_acct] == ["S133"]
+    assert not postings.stmt_gnl_dtls.actvty_ind
+
+
 def kill_at_random(desk, words: str, chance: random.Random, progress, status: int = 0) -> bool:
     """Soon after it starts, or after `progress` has changed so often. False if it ended first."""
     with desk.start(words, stdout=subprocess.DEVNULL) as process:
