@@ -45,3 +45,17 @@ On 32 idle cores `restart-all` missed its limit too, by less. That was [K22](bug
 ## The fuzzers
 
 Each of the ten targets in `fuzz/` ran for five minutes on one core, with the product of f30f2c2, and none found a fault. That was between 12,820 runs of `consensus` and 15 million of `decoders`.
+
+## With 40 validators, at 5852b83
+
+One run each, on 32 quiet EPYC cores. All met their limits. `overload` and `backlog` had their own size.
+
+| Scenario | Seed | Commits resume after, ms |
+|---|---|---|
+| `restart-all` | 3216421051 | 3,637; 3,675 |
+| `partition` | 1175161649 | 2,174; 2,265; 1,141 |
+| `pause-leaders` | 3663648467 | 1,035; 962; 1,144; 2,378 |
+| `old-disk` | 3668329795 | 1,442; 2,991 |
+| `empty-disk` | 450644738 | 1,359; 2,877 |
+| `overload` | 2258317129 | 943 |
+| `backlog` | 1659507193 | 1,595; 1,249 |

@@ -25,3 +25,29 @@ In the second restart, one log shows a vote after 1.6 s, but the genesis took 4.
 
 **The questions.** The link abusers are still to be run. Deltas now stand on a saved genesis, and standbys no longer come in lumps: do the restart of all and the mixed liars meet their limits?
 These need the same 100 machines of 2 cores. And does `national` meet 2 s? Its 100 validators need 2 TB of memory, so it takes 100 machines of 8 cores, for one run.
+
+**The results,** at 5eb2e27, built without LTO. Otherwise they are as above.
+
+| Case | Seed | Worst member's p99 | Also |
+|---|---|---|---|
+| 33 `link-abuser`s | 1799439480 | 1,904 | All was certified, and the longest gap between commits was 1,053. With 0.3.0 the chain stopped |
+| 33 liars, mixed | 1799439565 | **3,664, a miss** | Seven views failed |
+| 33 go silent | 1799439635 | **2,160, a miss** | **The worst second took 2,288.** No view failed |
+| All restart, twice | 1799439710 | 7,264 | Commits again after **5,584, a miss,** and 4,847. The second time, a state loaded in 1.9 s. Some machines began late, and the last answered after 22.8 s |
+
+We had cut `--linger` to 22 s, to save machines. That was too short for three machines among the abusers and four among the silent, which had to read the chain from others. The lab counts both runs as failed for it.
+Their members' waits are in the figures, but were not checked against the whole chain. No other promise was broken.
+
+### National
+
+**It was not carried** (seed 1799440010, on 8 cores). Of some 51 million messages, 31.8 million had been executed two minutes after the load's end. No machine had finished by then, and we gave them back,
+so there is no report of the lab's and no check, only each validator's log and metrics.
+
+- **Memory fits.** The validators that we looked at took 22.3 to 23.0 GiB. One built the genesis in 10 s, and saved it in 30.
+- **The network was not the target's.** The load is 185 Mbit/s each way before any copy. The tunnels carry a few hundred Mbit/s on one thread, which took some 130 s of processor time on each machine. The target is 1 Gbit/s.
+  Five validators kept losing their links, the first of them 6 s into the load.
+- **Some machines were slow.** A block was executed 94 ms after its commit on the median validator, but over 700 ms after on ten.
+- **The overload fed itself, and that is ours.** Batches waited 1.4 to 7 s for a proposal. The ten lanes that we looked at each had 5 to 14 MB ordered that nobody paid for, which is about a third of the chain:
+  copies and expired envelopes. That used up their credit, which became the commonest reason for a refusal on the validator whose reasons we read. At the end the network executed 16,000 a second, with idle cores.
+
+We have not traced which copies came first. One suspect is that a standby judges a burst's large envelope by its own small batches, which are ordered sooner.

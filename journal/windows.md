@@ -28,6 +28,32 @@ They are the hard part, since a new network's lanes have only their first credit
 We did not raise the first credit. It is part of the state, and it is what lanes of junk get for nothing. A lane that has carried ordinary traffic has
 saved up twice `max_lane_work`, so a real burst begins with credit.
 
+## In real time
+
+With slowed clocks, disks and cores are six times too fast. On 32 EPYC cores and with 25M accounts, **2M a second are carried for about ten seconds, and not for the minute that is the aim.**
+Each figure is the worst member's p99 in ms. Only the second and third rows took turns on one host, and hosts differ by half.
+
+| Commit | With | Seconds | p99 | Blocks a second |
+|---|---|---|---|---|
+| 5852b83 | | 20 | 13,632 | 4.8 |
+| 13992dd | | 12 | 7,296; 2,032; 2,064 | 5.1; 6.1; 6.0 |
+| | heavy lanes logged ahead, and batches parsed on all threads | 12 | 2,064; 2,368; 1,968 | 6.2; 6.1; 6.2 |
+| 8d6a58b | the same | 60 | 9,088 | 5.9 |
+| c53a65d | and rounds, and a list for snapshots | 60 | 22,528 | |
+
+**A vote waited for 8 MB to be written.** So full blocks came more slowly, and at 4.8 a second they hold just this load. A lane with large batches is now logged as it arrives, as far as its trust and credit.
+At first that tripled the standbys' copies, since a batch could be looked through before its hold began.
+
+**Then execution is the limit,** at 4.2 cores of eight threads. We blamed the snapshots, since the first long run fell behind during two of them. The second fell behind steadily.
+Two causes are likely. Accounts gather securities, and portfolios take a quarter of the time after 2.5 trades for each account. And 5% of the work is on one thread, which is 30% of a block's time on eight.
+
+| Change | Its own gain, by `exec --workload market --accounts 25000000` on busy cores |
+|---|---|
+| A digest's place is fetched while it is hashed | 8% on one thread, in three runs each. Fetching into the second level of the cache lost half of that |
+| A block runs in rounds of 5,000 for each thread | With `--block 300000`, four threads execute 2.3 and 2.75 times as fast as one in a single round. With 10,000 it is 3.3 and 3.2, with 5,000 3.0 and 2.4, and with 2,000 2.9 and 3.6 |
+| A snapshot preserves accounts in a list, and not a map | Not measured by itself |
+| Fat LTO with one unit of code, which we left | None: 0.215, 0.259 and 0.256 cores against 0.264, 0.243 and 0.251, in `quayline-local --validators 64`. It builds four times as long |
+
 ## What liars can cost
 
 - **Their lanes:** nothing more. Credit, `max_lane_work` and [the limit on heavy lanes](heavy-lanes.md) are unchanged, and the f fullest lanes still count for no window.
@@ -37,4 +63,4 @@ saved up twice `max_lane_work`, so a real burst begins with credit.
 
 ## What is next
 
-2M trades a second are 35 MB of work, and six full blocks a second hold 50. More needs a larger `MAX_BLOCK_WORK`, on which every follower's memory rests.
+2M trades a second are 35 to 40 MB of work, and six full blocks a second hold 50. More needs a larger `MAX_BLOCK_WORK`, on which every follower's memory rests.
