@@ -12,7 +12,12 @@ pub fn envelopes_by_batch<'a>(
 ) -> impl Iterator<Item = (&'a Batch, Vec<&'a Envelope>)> {
     let mut kept = kept.peekable();
     batches.iter().map(move |batch| {
-        let paid = batch.envelopes.iter().filter_map(|it| kept.next_if(|next| next.bytes() == it));
+        let paid = batch.envelopes.iter().filter_map(|bytes| {
+            // An envelope mostly lies in its batch, and then megabytes need not be read again.
+            kept.next_if(|next| {
+                std::ptr::eq(&next.bytes()[..], &bytes[..]) || next.bytes() == bytes
+            })
+        });
         (batch, paid.collect())
     })
 }
