@@ -50,3 +50,6 @@ Reordering by 500 ms is left, and gives 7.5 to 9.4 s. Packets that are overtaken
 When every line is too small for the load, commits can pause for 4 s and envelopes that were taken can expire. After bad weather,
 results can take 5 s although the network is sound again. A restart of all with 25 million accounts takes about 7 s. Sign an
 expired envelope anew. `narrow-uplink` and `bad-day` show the first two at their full size. Test: `new_batches_flow_within_seconds_of_a_spell_in_which_packets_overtake_each_other`.
+
+**A member whose own line is too small can miss its proofs for a minute.** In `national --validators 10 --accounts 100000 --rate 12000 --seconds 40 --loss 0.1 --uplink 13 --seed 2348731419`, the heaviest member's envelopes and their
+holds need more than its line. At 5eb2e27, 30% of the messages had no answer when the lab stopped waiting, and it reported accepted envelopes without a proof, against P5. Release 0.3.0 does the same, with 39%.
