@@ -1,6 +1,37 @@
 # The check from outside
 
-[The check](../tests/outside/README.md) has been run ten times. This page has the last three runs, and [the earlier ones](#the-earlier-runs) in brief.
+[The check](../tests/outside/README.md) has been run eleven times. This page has the last four runs, and [the earlier ones](#the-earlier-runs) in brief.
+
+## The eleventh run
+
+**It is not complete, and not clean.** It had five cores for two runs at a time, often beside a compiler or a fuzzer of the lowest priority, and at times beside a third run. These are first verdicts.
+
+| Binary | Seed | Clean | Broke a rule | Inconclusive | Not run |
+|---|---|---|---|---|---|
+| CI's of 5852b83 | 717354749 | 25 | 1 | 0 | 52 |
+| The same | 33863016 | 50 | **1** | 10 | 17 |
+| b2d6e17 without link-time optimisation, with the SDK of 5852b83 | 340368977 | 3 | 0 | 1 | 77 |
+| CI's of 77c20ea | 799088462 | 10 | 0 | 1 | 70 |
+
+| Run | Seed | Verdict |
+|---|---|---|
+| `mixed -n 7 --churn` | 717354749 | A request without an answer, which was [the check's own delay](bugs/o40-the-checks-own-delays.md) |
+| `standbys --churn --closed` | 33863050 | "P5 a client reported a refusal, yet it committed". The verdict was `Unknown`, which is true. Block time had stood still, and all were refusing such envelopes with `expiry_too_far`. By reading that is [E21](bugs/e21-refusal-beside-a-lost-request.md), whose fix came after all these runs |
+| `mixed -n 7 --churn`, `rot_index`, `epochs --closed`, both of `weather`, `healing_epoch_bare -n 7`, `healing_bare -n 10`, `quotas --clearing`, `founders` | 33863016 plus each one's place | Inconclusive: unanswered requests on a saturated machine. During the first three, the host took over half of all processor time |
+| `dead_home` | 33863069 | Inconclusive: 5.3 s to a result, with the checker 1.8 s late. The validators voted 1.3 s after their start |
+| `clearing` | 340369049 | Inconclusive: two unanswered requests. The judge also missed a planted fault, since it took a block's waivers in no order. It now catches that one in the same record |
+
+With 33863016 both controls were caught, and `export --clearing` and `deltas --clearing` were clean for the first time. It left out `disks -n 7`, `partitions -n 7 --churn`, `witness -n 10`, `bare_power -n 7`, `twins -n 7 --churn`, `calm -n 7`,
+`clock_step`, `clock_step_in_outage`, `clocks_put_right`, `slow_clocks`, `new_key`, `new_signers`, `repeats`, `quotas`, `suspensions --churn`, `export --churn` and `rotations`.
+
+On 77c20ea these were clean: `grouped`, `deputies -n 10`, `clearing`, `disks --churn --closed`, `rot`, `fresh_snapshot`, `lone_snapshot`, `small_budget`, `bulk_again` and the control `sabotage`. All 13 planted faults were caught.
+`deltas --clearing` (799088538) broke no rule, but was inconclusive, since it never saw "fetched a snapshot".
+
+**A double settlement in the product is caught.** A copy of 5bce948 let a `settle` take neither of its obligation's counters, and lost the assertion that would then stop it. In 30 s of `clearing` (seed 268821274), six obligations
+settled in full twice within a block. Six rules were broken, among them "P2 outcomes differ" and "P11 a leg settled, and no member was told". That last one is new: the rules that need no model went by events alone,
+and a second settlement has none.
+
+`small_budget` breaks its rule on 5852b83, which pruned recent results, and was clean with that mended.
 
 ## The schedules for obligations, deltas, deputies, groups and bursts
 
@@ -15,8 +46,8 @@ These nine of the 78 runs were made on CI's release build of 5a46c5f. Each had o
 | `deltas --clearing` | 277880311 | Inconclusive: funded trades were left, on saturated cores | Inconclusive: no validator fetched a snapshot |
 | `deltas`, `deputies -n 10`, `quotas --clearing`, `suspensions --clearing --churn`, `spread` | 277880235 plus each one's place | Clean | |
 
-**The trades that were left are unexplained.** Eight were still due 11 s after all validators were back from a power cut, and one had been due for 45 s of repeated cuts. The settler had printed nothing for 14 s.
-It may have been waiting for one envelope's fate, since a round waits for all of its own.
+**The trades that were left** were a fault of the settler's, L17 in [the list](bugs/README.md). Eight were still due 11 s after all validators were back from a power cut, and one had been due for 45 s of repeated cuts. The settler had printed nothing for 14 s.
+It was resting for as long as its last pass had taken, and that had spanned the outage.
 
 ## The tenth run
 

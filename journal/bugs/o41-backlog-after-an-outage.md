@@ -10,8 +10,9 @@ The other 800 were then run again.
 | 5852b83 | 574 | 5 | The lane of the one that has lost its disk, with 6.3 s. It passes without `--strict-lost-disk` |
 | 5852b83 | 666 | 10, of which 3 are twins | Five honest lanes. It fails without that option too |
 | c53a65d | 232 | 10, all honest | One lane. It fails without that option too |
+| c53a65d | 570, 574 | 4 and 5 | One lane each. They were not tried without that option |
 
-So about one seed in 500 fails, and any change to the protocol changes which.
+So two or three seeds in 1,000 fail, and any change to the protocol changes which.
 
 Seed 910370, and seed 5542 of `--epochs --liars mute-leader --validators 5`, fail in the same way without a long chain.
 
