@@ -16,13 +16,14 @@ closely still leaves at once, in the plain request, so a light client pays no wa
 
 ### One transaction to an envelope
 
-All figures are of `regional --validators 4 --one-per-envelope --rate 100000 --seconds 10`, one run each. The aim is 2 s.
+All figures are of `regional --validators 4 --one-per-envelope --rate 100000 --seconds 10`, one run each unless more are given. The aim is 2 s.
 
 | On 32 cores of an EPYC | p50, ms | Worst member's p99, ms | The lab, cores | A validator's API, cores |
 |---|---|---|---|---|
 | A future for each envelope, and all members on 12 threads | 1,384 | 10,944 | 9.8 | 1.7 |
 | on 24 threads | 6,816 | 22,016 | 12.8 | 1.1 |
 | A convoy, and members on 16 runtimes of one thread | 1,056 | 5,024 | 10.7 | 1.5 |
+| **And a window with larger steps, and a longer queue at the ingress,** three runs | 756; 752; 776 | **1,336; 1,296; 1,528** | 9.1 | 1.3 |
 
 **The lab sent late.** The wrong guess was that it lacked threads. Its hundred members shared one runtime's timers and one verifier, and with 24 threads two fifths of its time went to the kernel. Each few members
 now have a thread and a verifier of their own, and leave 2.5 ms late on average.

@@ -74,7 +74,14 @@ on an EPYC without IFMA, whose host held its cores back, gave:
 | New | 89; 92 | 55; 55 | 60; 62 | 44; 43 | 255; 259 | 1,200; 1,160 |
 | with a batch every 100 ms, once | 87 | 57 | 62 | 42 | 254 | 1,272 |
 
-**That is 0.74, where the aim is 0.6.** Many clients did not share standbys in those runs, because of [needless rescues](bugs/e20-standbys-in-lumps.md), which has been mended since.
+That is 0.74. Many clients did not share standbys in those runs, because of [needless rescues](bugs/e20-standbys-in-lumps.md), which has been mended since. With that and the joint product, and without `ride-with-beats`, three quiet runs each on such an EPYC gave:
+
+| Build | Ordering | Signatures | Execute | API | All five threads | Worst member's p99, ms |
+|---|---|---|---|---|---|---|
+| 9f4fade | 127; 123; 126 | 88; 83; 83 | 58; 56; 58 | 48; 46; 47 | 330; 317; 323 | 1,352; 1,144; 1,136 |
+| 2a8d9a8c | 78; 77; 80 | 50; 50; 52 | 55; 53; 53 | 32; 32; 33 | 221; 218; 224 | 1,112; 1,120; 1,104 |
+
+**That is 0.68 with AVX2, so the aim of 0.6 is missed.** It has not been measured with IFMA.
 
 ## Two trade-offs
 
