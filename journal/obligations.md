@@ -67,3 +67,8 @@ A leg and a waiver pay mostly for the room of their two events.
 | 5852b83 | 378; 394; 368 | 1,281; 1,192; 1,098 |
 
 On four threads that is within the noise. Serially it is a tenth slower in each pair, or more, and we have not found out why.
+
+## What they cost plain trades
+
+Nothing that shows, on cores of a busy machine. 9f4fade and 77c20ea took turns; the latter has other speed work too. `exec --workload market --accounts 1000000 --threads 8` gave 1.69, 2.01 and 2.78 million a second against
+1.83, 3.19 and 2.80, and serially 0.46, 0.45 and 0.52 against 0.40, 0.49 and 0.47. On twelve cores, the worst member of `regional --seconds 15` waited 1,880, 2,032 and 1,216 ms against 1,184, 1,088 and 1,160.
