@@ -31,3 +31,5 @@ Validators still let [five blocks](c56-unsealed-backlog.md) wait, beside the f f
 So the third row makes it rarer, and does not end it. It has not been taken yet.
 
 **Test.** `sim-late-lane` in `.ci/seeds` searches until a seed fails for this reason. `sim-lost-disk` still demands that the first 200 pass, so a change can make it fail by chance.
+
+At 77c20ea, two of the seeds 5,310,000 to 5,314,999 had one lane late, each among ten validators of which three lied: 5310666 and 5314971. We did not trace them. None forked.
