@@ -3,7 +3,7 @@
 **The problem.** Offered twice the trades that they could execute, as two instructions each, the validators stayed busy and settled almost none. After 35 s, 250 trades a second settled where 6,800 had.
 
 **The answer.** Validators share their room by whom the instructions name, so all members' lines move at one pace. And all clients skip what waits in their lines at the same moments. About four fifths
-as many trades then settle as without the overload. No program has to change.
+as many trades then settle as without the overload, but only two thirds did at a whole machine's peak. No program has to change.
 
 ## Why it collapsed
 
@@ -41,6 +41,16 @@ all would let a flooder shut everybody out, and one for each member would have t
 [`experiments/overload`](../experiments/overload).
 
 **Weights by the number of instructions** would let two members name each other and take everything. So each member has one share to give, however much it sends.
+
+## On 32 quiet cores
+
+These are single runs at 775f6827, with the members as they are. Those of `peak` were not checked.
+
+| | Trades a second | |
+|---|---|---|
+| `matched-overload` (seed 4273853511) | | **0.89** of those at the carried rate |
+| `peak --matched --rate 380000`, 30 s | 253,000 | The worst member's p99 was 2,096 ms, because of the first seconds |
+| `peak --matched --rate 760000`, 48 s | 166,000 | **0.66, a miss.** It was 0.81 for 34 s. Then results fell from 740,000 a second to about 450,000, and we do not know why |
 
 ## What it costs
 

@@ -99,7 +99,9 @@ found nothing in the first 1,672 blocks, which is about 265 s.
 | Peak memory | 2,509 MiB after 70 s, and 3,758 at the end. Holdings grow by three million a minute in this load. As far as the checker counted them, it was at most 0.94 of the formula |
 | Refused once | 70,684 transactions, which **misses** the scenario's limit of none. We did not record when |
 
-**Ten minutes have no report.** That run met a starved host, and was cut off five minutes after its load. Its index had 4 to 10 files throughout, and from the second minute a search took 0.8 to 3.1 ms.
+**Ten minutes** ran on such a machine too (775f6827, seed 2150777972), with the usual closing. All 203 million transactions were certified. The worst member's p99 was 972 ms, and in the last sixth it was 0.79 of the first's.
+The index had 5 to 10 files, a search took 1.0 to 1.3 ms, and there were 212 to 262 files from the fifth minute on. Memory rose with the holdings from 2,629 MiB at 100 s to about 4,180. The checker was stopped after 3,246 blocks, some 520 s, and had found nothing.
+It **missed** two limits: 48,414 transactions were refused once, and within the first 50 s memory reached 1.04 of the formula. An earlier attempt met a starved host, and gave no report.
 
 The folder took 9 to 13 GB although its budget is 2,000 MiB. Retention keeps all blocks since the older snapshot, and snapshots of this size last for two minutes.
 
