@@ -1,7 +1,7 @@
 # An adversary that searches
 
 **The problem.** Every liar in the lab followed a script, and the first design of liveness was tuned until it beat each
-script. People who read the code then found three attacks that no script had tried, and one of them halted the chain. A new
+script. Reading the code then found three attacks that no script had tried, and one of them halted the chain. A new
 design that was tested in the same way would have had the same kind of holes.
 
 **The answer.** The simulator has an adversary that knows no attack. It draws strategies from a few generic moves, measures
@@ -74,7 +74,7 @@ rare case did not seem worth a change to a safety rule.
 The search checks how soon after an honest view everybody can prove its results. At first it allowed Δ. Commit cf0d470, whose
 subject speaks of other things, made that 2Δ, and added 2Δ for each request that a fetch may take whenever any honest validator
 fetched batches meanwhile. That is 8Δ in all with four validators, and more with more. It also moved the start of the clock to the
-next view's end if anybody timed out in between. This page should have said so then. A reviewer found it later, and found that the
+next view's end if anybody timed out in between. This page should have said so then. A review found it later, and found that the
 old limit fails 19 of CI's 20 searches.
 
 | Allowance | The reason for it |

@@ -1,7 +1,7 @@
 # Envelopes in groups
 
 **The problem.** Every envelope had requests of its own: one to its lead, one to each standby, and after its expiry one to each validator. A member that signs each transaction by itself paid 92 µs of the API for
-each, and holds were 13 of the API's 33 millicores at the brief's load. After an outage the inquiries crowded out new envelopes, and three fixes of that had each caused the next bug.
+each, and holds were 13 of the API's 33 millicores at 40,000 transactions a second. After an outage the inquiries crowded out new envelopes, and three fixes of that had each caused the next bug.
 
 **The answer.** One request carries up to 256 envelopes, and is answered by a stream of reports. In the validator each envelope fares as one that came alone. An envelope that follows no other
 closely still leaves at once, in the plain request, so a light client pays no wait.

@@ -72,7 +72,7 @@ dialler and the port names the listener, in both directions, and two stateless r
 
 ## What real networks do
 
-Our first faults were clean: a cut that heals onto the same path, and a kill that resets its connections. Reviewers then made
+Our first faults were clean: a cut that heals onto the same path, and a kill that resets its connections. A review then made
 recovery take 18 s with nothing but a longer route. The lab now has [such faults](../docs/lab.md#the-emulator-of-packets). Three needed a choice.
 
 **A clock that steps.** `fast-clock` moves only the clock that dates blocks, so it missed a fault in the links, which compare the

@@ -228,3 +228,8 @@ Reading the code beside it found two bugs, neither a wrong answer:
 |---|---|
 | Damage in stored results above the snapshot stopped the validator at every start, though it was about to compute them again. | `executing_again_goes_on_past_damaged_results` |
 | A validator could not offer a snapshot that it had from a peer, unless a certificate for that very height was at hand. | `a_snapshot_from_peers_is_passed_on_until_every_disk_has_been_replaced` |
+
+## Payers that are killed
+
+One run of `.ci/product -k payers_that_are_killed --kills 1000`, of six minutes, had 750 kills of the bulk payer and 250 of the outbox, during 37 rounds each of restarts, refusals and changes of epoch.
+It paid 10,088,176 rows once each and checked 1,575 files of results. Three of the bulk payer's envelopes and 383 of the outbox's expired and were signed again.

@@ -121,6 +121,6 @@ much of that is the quarter of a second for overtaken answers, and how much the 
 
 ## A wrong guess
 
-We expected one function to end the matter. No reviewer has broken that function. But each of four reviews in a row found something in what
+We expected one function to end the matter. No review has broken that function. But each of four in a row found something in what
 a reader *remembers* around it: which end it has seen, what it saves, and what `trust` pins. That memory lived in the Rust verifier, the Python
 verifier, the command line's files and the export's table, and each had its own rule for a rival end. [One type](readers-memory.md) has since replaced them, and the mends above with them.
