@@ -24,7 +24,7 @@ use crate::{
 /// A certificate further above a height than this makes a long proof: look for a nearer one.
 const NEAR_HEIGHTS: u64 = 8;
 /// A megabyte, which holds the paths of a hundred followers that are at different heights.
-const CACHED_LINKS: usize = 4096;
+const CACHED_CHECKPOINTS: usize = 4096;
 
 /// What became of an envelope, as far as this validator has executed.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -49,8 +49,7 @@ pub struct Reader {
     pub(crate) backfill: Arc<Backfill>,
     pub(crate) recomputed: Arc<Recomputed>,
     pub(crate) checkpoints: Arc<Checkpoints>,
-    /// Neighbouring heights share most of their links, and reading one reads its block's results too.
-    links: Arc<Cache<Height, Checkpoint>>,
+    cached_checkpoints: Arc<Cache<Height, Checkpoint>>,
 }
 
 impl Reader {
@@ -67,7 +66,7 @@ impl Reader {
             backfill: backfill.into(),
             recomputed: recomputed.into(),
             checkpoints: Checkpoints::new(&dir.join(layout::CHECKPOINTS)).into(),
-            links: Cache::new(CACHED_LINKS).into(),
+            cached_checkpoints: Cache::new(CACHED_CHECKPOINTS).into(),
         }
     }
 
@@ -146,6 +145,17 @@ impl Reader {
         }
     }
 
+    /// Reading a checkpoint reads its block's results too, which can be megabytes. And clients need the same few
+    /// again and again: neighbouring heights share most of their links, and all searches end at the last height.
+    fn cached_checkpoint(&self, height: Height) -> Result<Option<Checkpoint>> {
+        let read = || self.checkpoint(height).map_err(Some)?.ok_or(None);
+        match self.cached_checkpoints.get_or_insert_with(&height, read) {
+            Ok(checkpoint) => Ok(Some(checkpoint)),
+            Err(None) => Ok(None),
+            Err(Some(error)) => Err(error),
+        }
+    }
+
     pub fn results(&self, height: Height) -> Result<Option<(Checkpoint, BlockResults)>> {
         self.filled(height, Stretch::results, || self.computed(|log| log.results(height)))
     }
@@ -193,10 +203,9 @@ impl Reader {
         checkpoint: &Checkpoint,
         certificate: StateCertificate,
     ) -> Result<Option<CheckpointProof>> {
-        let link = |height| match self.links.get(&height) {
-            _ if height == checkpoint.height => Ok(Some(*checkpoint)),
-            None => Ok(self.checkpoint(height)?.inspect(|&link| self.links.insert(height, link))),
-            cached => Ok(cached),
+        let link = |height| match height == checkpoint.height {
+            true => Ok(Some(*checkpoint)),
+            false => self.cached_checkpoint(height),
         };
         let path = skip_list::path(certificate.checkpoint.height, checkpoint.height);
         let links: Option<Vec<_>> = path.map(link).collect::<Result<_>>()?;
@@ -239,9 +248,9 @@ impl Reader {
         for (nth, range) in searched.ranges().rev().enumerate() {
             // Times rise, so all heights before a range are earlier still.
             let reaches_back = *range.start() <= Height(1)
-                || self.checkpoint(*range.start())?.is_some_and(|first| first.time <= since);
+                || self.cached_checkpoint(*range.start())?.is_some_and(|first| first.time <= since);
             if reaches_back {
-                let last = self.checkpoint(*range.end())?;
+                let last = self.cached_checkpoint(*range.end())?;
                 return Ok(last.filter(|last| nth == 0 || last.time >= since));
             }
         }

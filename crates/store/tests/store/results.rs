@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use tallyrun_protocol::{Checkpoint, Height, Timestamp};
+use tallyrun_protocol::{Checkpoint, Height, Outcome, Timestamp};
 use tallyrun_store::{Config, Error, Lookup, Reader, Store};
 
 use crate::traffic::*;
@@ -134,6 +134,32 @@ fn absence_is_claimed_only_for_times_that_the_results_cover() {
     assert!(matches!(reader.results(Height(20)), Err(Error::Pruned)));
     assert_eq!(reader.executed_heights(), Height(50)..=Height(60));
     check_found(&reader, 1..=5);
+}
+
+/// An overload leaves thousands of expired envelopes a second, just when blocks are largest.
+#[cfg(target_os = "linux")]
+#[test]
+fn many_searches_for_absent_envelopes_read_a_blocks_results_once_at_most() {
+    let bytes_read = || -> u64 {
+        let counts = fs::read_to_string("/proc/thread-self/io").unwrap();
+        counts.lines().find_map(|line| line.strip_prefix("rchar: ")).unwrap().parse().unwrap()
+    };
+    let dir = scratch();
+    let store = open(dir.path());
+    for height in [50, 51] {
+        let mut large = results(height, 1);
+        large.envelopes[0].outcomes = vec![Outcome::Settled; 1 << 20];
+        store.results().append(&checkpoint(height), &large).unwrap();
+    }
+    drop(store);
+
+    let (store, before) = (open(dir.path()), bytes_read());
+    for index in 1..=100 {
+        let lookup = store.reader().find(&envelope(51, index), checkpoint(50).time).unwrap();
+        assert_eq!(lookup, Lookup::Absent { through: checkpoint(51) });
+    }
+    let mib = (bytes_read() - before) >> 20;
+    assert!(mib < 3, "{mib} MiB were read");
 }
 
 #[test]
