@@ -23,9 +23,11 @@ pub(crate) fn start(shared: &Arc<Shared>, config: &Config, listening: SocketAddr
 
 /// Finds where `address` leads, as seen from the socket that is bound to `listening`.
 async fn follow(shared: Arc<Shared>, peer: ValidatorId, address: String, listening: SocketAddr) {
+    let mut is_failing = false;
     loop {
         match lookup_host(&address).await {
             Ok(all) => {
+                is_failing = false;
                 let usable = Vec::from_iter(all.filter_map(|found| seen_from(listening, found)));
                 if usable.is_empty() {
                     let advice = "the peer has only IPv6 addresses; listen on [::] to reach it";
@@ -36,7 +38,11 @@ async fn follow(shared: Arc<Shared>, peer: ValidatorId, address: String, listeni
                     return;
                 }
             }
-            Err(error) => tracing::debug!(address, %error, "look-up failed"),
+            Err(_) if is_failing => {}
+            Err(error) => {
+                is_failing = true;
+                tracing::warn!(peer = peer.0, address, %error, "cannot look up the peer's name");
+            }
         }
         sleep(LOOKUP_PERIOD).await;
         while shared.exchange.lock().peer(peer).status.connected {

@@ -6,7 +6,13 @@
 //! A peer that knows fewer epochs than the asker adds its own last epoch to its empty list, in eight bytes too. The asker
 //! then hands it the list of the changes that follow, and closes. Nobody closes half a connection, which many proxies cannot pass on.
 
-use std::{collections::BTreeSet, io, net::IpAddr, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    io,
+    net::{IpAddr, SocketAddr},
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::{Result, ensure};
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -139,11 +145,43 @@ async fn ask_after(config: &Config, address: &str, known: &Epochs, after: Epoch)
 
 /// A node that listens on a specific address also dials from it, as its links do.
 pub(crate) async fn connect(own: IpAddr, address: &str) -> io::Result<TcpStream> {
-    if own.is_unspecified() {
-        return TcpStream::connect(address).await;
+    connect_to_any(own, lookup_host(address).await?.collect()).await
+}
+
+/// One after another, and a silent one leaves time for the next.
+async fn connect_to_any(own: IpAddr, mut peers: Vec<SocketAddr>) -> io::Result<TcpStream> {
+    peers.retain(|peer| own.is_unspecified() || peer.is_ipv4() == own.is_ipv4());
+    let last = peers.pop().ok_or(io::ErrorKind::AddrNotAvailable)?;
+    for peer in peers {
+        if let Ok(Ok(stream)) = timeout(PATIENCE / 3, dial(own, peer)).await {
+            return Ok(stream);
+        }
     }
-    let peer = lookup_host(address).await?.find(|peer| peer.is_ipv4() == own.is_ipv4());
-    let socket = if own.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.bind((own, 0).into())?;
-    socket.connect(peer.ok_or(io::ErrorKind::AddrNotAvailable)?).await
+    dial(own, last).await
+}
+
+async fn dial(own: IpAddr, peer: SocketAddr) -> io::Result<TcpStream> {
+    let socket = if peer.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    if !own.is_unspecified() {
+        socket.bind((own, 0).into())?;
+    }
+    socket.connect(peer).await
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_peer_whose_first_address_is_dead_is_reached_at_its_second() {
+        let own = IpAddr::from([127, 0, 0, 1]);
+        let dead = TcpSocket::new_v4().unwrap();
+        dead.bind((own, 0).into()).unwrap();
+        let live = TcpListener::bind((own, 0)).await.unwrap();
+        let peers = vec![dead.local_addr().unwrap(), live.local_addr().unwrap()];
+        let stream = connect_to_any(own, peers.clone()).await.unwrap();
+        assert_eq!(stream.peer_addr().unwrap(), peers[1]);
+    }
 }
