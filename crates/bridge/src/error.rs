@@ -56,7 +56,7 @@ impl From<ReadError> for Error {
 impl From<SignError> for Error {
     fn from(error: SignError) -> Self {
         match error {
-            SignError::Malformed(_) => Self::invalid(error),
+            SignError::Malformed(_) | SignError::InSeconds(_) => Self::invalid(error),
             _ => Kind::Signer.because(error),
         }
     }

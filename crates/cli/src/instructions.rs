@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use clap::builder::TypedValueParser;
-use tallyrun_client::now;
+use tallyrun_client::{InSeconds, now};
 use tallyrun_protocol::{
     AccountId, AssetId, Dated, Digest, Entry, Instruction, Reference, Side, Timestamp, TradeId,
     Transaction,
@@ -104,7 +104,7 @@ impl Terms {
         let a_day = Validity { until: now() + Timestamp::DAY_MS, is_from_now: true };
         let validity = self.valid_until.unwrap_or(a_day);
         let suggested = validity.block_time(session);
-        check_date_of(trade, suggested)?;
+        InSeconds::check_id(trade, suggested)?;
         ensure!(
             !validity.is_from_now || trade.date().is_some(),
             "give --valid-until as a time such as {}, or agree on a trade id with a date, such as \
@@ -144,18 +144,6 @@ impl Terms {
         };
         Ok(Transaction::InstructDated(instruction.dated(dated).into()))
     }
-}
-
-/// An id whose date is in seconds has none, and so lacks the protection that its author meant it to have.
-pub(crate) fn check_date_of(trade: TradeId, valid_until: Timestamp) -> Result<()> {
-    let digits = trade.as_str().rsplit_once('@').map_or("", |(_, digits)| digits);
-    let is_near =
-        |seconds: u64| (seconds * 1_000).abs_diff(valid_until.0) < 400 * Timestamp::DAY_MS;
-    ensure!(
-        digits.len() != 10 || !digits.parse().is_ok_and(is_near),
-        "`{trade}` ends in seconds, but the date of an id is in milliseconds; write {trade}000"
-    );
-    Ok(())
 }
 
 fn time_or_duration(text: &str) -> Result<Timestamp> {

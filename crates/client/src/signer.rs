@@ -3,6 +3,8 @@
 use futures::{FutureExt, future::BoxFuture};
 use tallyrun_protocol::{Digest, Malformed, PublicKey, SecretKey, Signature};
 
+use crate::InSeconds;
+
 /// Whatever can sign for a party: a [`SecretKey`], or a key in an HSM or a signing service.
 pub trait Signer: Send + Sync {
     fn public(&self) -> PublicKey;
@@ -16,6 +18,8 @@ pub trait Signer: Send + Sync {
 pub enum SignError {
     #[error(transparent)]
     Malformed(#[from] Malformed),
+    #[error(transparent)]
+    InSeconds(#[from] InSeconds),
     #[error("the signer failed: {0}")]
     Signer(Box<dyn std::error::Error + Send + Sync>),
     #[error("the signature that was made for {0} does not verify")]

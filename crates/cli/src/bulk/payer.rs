@@ -113,8 +113,11 @@ impl Payer<'_> {
                     None => &next[in_doubt..][..rows::next_envelope(&next[in_doubt..])],
                 };
                 let keys = signers.keys_for(entries, session, assets).await?;
-                let envelope =
-                    session.client.sign_with(entries.to_vec(), &key::as_signers(&keys)).await?;
+                // The rows were checked when the file was new.
+                let envelope = session
+                    .client
+                    .sign_as_given(session.client.now(), entries.to_vec(), &key::as_signers(&keys))
+                    .await?;
                 journal.record(Event::Signed(envelope.bytes().to_vec()))?;
                 match gap {
                     Some(_) => verdicts.push_front(submit(envelope, true)),

@@ -3,6 +3,7 @@
 use std::{io::Read, path::Path};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use tallyrun_client::InSeconds;
 use tallyrun_protocol::{Entry, Envelope, Malformed};
 
 use super::{
@@ -12,7 +13,7 @@ use super::{
 };
 use crate::{
     assets::{self, Assets},
-    instructions, linked,
+    linked,
     table::{Cells, MAY_BE_CUT, Others, Table},
 };
 
@@ -99,8 +100,7 @@ impl Reading<'_> {
         if self.is_new {
             doubts::check_amounts(&entry.transaction, &amounts)?;
             if let Some((instruction, _)) = entry.transaction.instruction() {
-                instructions::check_date_of(instruction.trade, instruction.valid_until)
-                    .context("trade")?;
+                InSeconds::check_id(instruction.trade, instruction.valid_until).context("trade")?;
             }
             if let Some(column) = cells.unended {
                 doubts::check_end(column, &entry.transaction, &amounts, totals)?;

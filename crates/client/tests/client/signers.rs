@@ -1,7 +1,8 @@
 use futures::future::BoxFuture;
 use tallyrun_client::{SignError, Signer, Verdict};
 use tallyrun_protocol::{
-    AccountId, Digest, PartyId, PublicKey, SecretKey, Signature, api::Fate, development,
+    AccountId, AssetId, Dated, Digest, Entry, Instruction, PartyId, PublicKey, SecretKey, Side,
+    Signature, Timestamp, Transaction, api::Fate, development,
 };
 
 use crate::stage::{AMPLE, Act, Stage, envelope};
@@ -51,4 +52,42 @@ async fn a_signer_of_passes_that_hangs_holds_up_no_envelope_and_is_named_by_a_re
 
     let failure = client.account(AccountId(1), AMPLE / 100).await.unwrap_err().to_string();
     assert!(failure.contains("waiting for the reader's key"), "{failure}");
+}
+
+#[tokio::test]
+async fn an_instruction_that_is_dated_in_seconds_is_not_signed() {
+    let client = Stage::with_home(Act::Honest).await.client();
+    let key = development::party_key(PartyId(0));
+    let tomorrow = client.now() + Timestamp::DAY_MS;
+    let seconds = tomorrow.0 / 1_000;
+    let side = |date: u64| Instruction {
+        member: PartyId(0),
+        side: Side::Deliver,
+        account: AccountId(100),
+        counterparty: PartyId(1),
+        asset: AssetId(101),
+        quantity: 1,
+        cash: 1,
+        trade: format!("T@{date}").parse().unwrap(),
+        valid_until: tomorrow,
+        hold: false,
+    };
+    let plain = |date| vec![Entry::new(Transaction::Instruct(side(date).into()))];
+    let dated = |date| {
+        let side = side(tomorrow.0).dated(Dated::on(Timestamp(date)));
+        vec![Entry::new(Transaction::InstructDated(side.into()))]
+    };
+
+    let advice = format!("{seconds}000");
+    for entries in [plain(seconds), dated(seconds)] {
+        let refusal = client.sign(entries.clone(), &[&key]).unwrap_err();
+        assert!(refusal.to_string().ends_with(&advice), "{refusal}");
+        let refusal = client.sign_with(entries.clone(), &[&key]).await.unwrap_err();
+        assert!(refusal.to_string().ends_with(&advice), "{refusal}");
+        assert!(client.sign_as_given(client.now(), entries, &[&key]).await.is_ok());
+    }
+    // Ten digits that are no near date may be a serial number.
+    for entries in [plain(tomorrow.0), dated(tomorrow.0), plain(4_000_000_001), dated(0)] {
+        assert!(client.sign(entries, &[&key]).is_ok());
+    }
 }

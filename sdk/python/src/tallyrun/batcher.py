@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from typing import Self
 
 from ._codec import encode
+from ._seconds import refuse_seconds
 from .client import DEFAULT_TIMEOUT, Client
 from .envelope import Entry, Envelope
 from .errors import TallyrunError
@@ -75,6 +76,7 @@ class Batcher:
         entry = Entry(reference, False, transaction)
         encode(entry)
         entry.check()
+        refuse_seconds(transaction)
         # One of these can take as much work as a whole envelope of others.
         is_alone = isinstance(transaction, Settle)
         if is_alone:

@@ -107,6 +107,20 @@ class OfflineTest {
   }
 
   @Test
+  void aTradeIdThatIsDatedInSecondsIsRefused() {
+    Instant soon = Instant.now().plusSeconds(600);
+    Instruction sale =
+        Instruction.deliver(new PartyId(0), new AccountId(100))
+            .trade(new PartyId(1), "T@" + soon.getEpochSecond())
+            .security(new AssetId(101), Amount.of(1))
+            .cash(Amount.of(1))
+            .validUntil(soon)
+            .build();
+    var signing = client.sign(List.of(sale.withReference("R")), key(0));
+    assertTrue(failure(IllegalArgumentException.class, signing).getMessage().endsWith("000"));
+  }
+
+  @Test
   void aSignerThatFailsOrHasAnotherKeyIsFoundOut() {
     IOException unplugged = new IOException("unplugged");
     Signer broken =
