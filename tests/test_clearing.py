@@ -222,6 +222,37 @@ def test_the_console_shows_a_members_obligations_and_a_blocks_events(desk, page)
         page.locator("#found").get_by_text("due", exact=True).first.wait_for()
 
 
+def test_two_members_close_a_trade_out_each_with_its_own_key_alone(desk):
+    deal = Deal(desk, 40, 41)
+    deal.agree("10 S5 --cash 523.00")
+    desk.fund({(deal.seller, t.CASH): 25_00})
+    fee = f"transfer,{deal.seller},{deal.buyer},,,USD,12.50,,"
+    waivers = [f"waive,,,{member},{deal.id.hex()},S5,10,523.00," for member in deal.members]
+    desk.key(41)
+    cosigner = desk.run("keys show 41.key").strip()
+
+    def drafting(name: str, *rows: str) -> str:
+        header = "kind,from,to,member,obligation,asset,quantity,cash,linked"
+        (desk.network.folder / f"{name}.csv").write_text("\n".join([header, *rows, ""]))
+        return f"submit {name}.csv {desk.key(40)} --cosigner {cosigner} --draft {name}.json"
+
+    assert "one linked group" in desk.complaint(drafting("loose", fee, fee))
+    assert "by half" in desk.complaint(drafting("half", f"{fee}true", waivers[0]))
+    group = [f"{fee}true", f"{waivers[0]}true", waivers[1]]
+    begun = drafting("begun", *group)
+    assert "unauthorized" in desk.run(f"submit begun.csv {desk.key(40)}", [3])
+    assert "could pay twice" in desk.complaint(begun, 6)
+
+    words = drafting("close-out", *group)
+    draft = desk.json(words)["id"]
+    assert "may hold a payment" in desk.complaint(words)
+    assert deal.holdings() == [{t.CASH: 25_00}, {}]
+    for _ in range(2):
+        signed = desk.json(f"sign close-out.json --id {draft} {desk.key(41)}")
+        assert signed["certified"]["result"]["outcomes"] == ["settled", "pending", "settled"]
+    assert deal.holdings() == [{t.CASH: 12_50}, {t.CASH: 12_50}]
+
+
 def test_a_repos_far_leg_waits_for_its_date_through_a_restart_from_snapshots(tmp_path):
     with open_desk(tmp_path) as desk:
         network, often = desk.network, {"snapshot_period_ms": 2_000, "snapshot_min_mib": 0}

@@ -238,6 +238,8 @@ The table has the worst first. The number in an id only counts, and its letter s
 | [R100](r100-stale-results.md) | `submit` called rows pending that had settled, and could not send failed ones again | fixed |
 | [R101](r101-hung-token.md) | A token that hung held its caller for ever | fixed |
 | [R106](r106-first-address-only.md) | A validator asked a peer for epochs only at the first address of its name | fixed |
+| [R107](r107-dates-in-seconds.md) | The SDKs signed instructions that were dated in seconds | fixed |
+| [R108](r108-two-keys-on-one-machine.md) | A repo or a close-out needed both members' keys on one machine | fixed |
 | [K18](k18-java-heap.md) | A Java follower passes 512 MiB unless its JVM's heap is limited | **open** |
 | [K19](k19-burdens-by-others.md) | One party can burden another | **open** |
 | [F1](f1-builds-beside-tests.md) | A build replaced the lab while CI's scenarios ran from it | fixed |

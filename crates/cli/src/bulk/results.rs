@@ -224,7 +224,8 @@ impl Report {
         let tally = |counts: &BTreeMap<String, usize>| {
             Vec::from_iter(counts.iter().map(|(word, count)| format!("{count} {word}"))).join(", ")
         };
-        let mut text = format!("{rows} rows: {}; see {}", tally(&counts_now), path.display());
+        let noun = if rows == 1 { "row" } else { "rows" };
+        let mut text = format!("{rows} {noun}: {}; see {}", tally(&counts_now), path.display());
         if earlier > 0 {
             text += &format!(
                 "\n{earlier} of them have their results from an earlier run, and were not sent again"
