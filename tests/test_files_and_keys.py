@@ -1,6 +1,7 @@
 """A back office's own files and its HSM, with the shipped commands."""
 
 import csv
+import json
 import subprocess
 
 import pytest
@@ -10,6 +11,7 @@ import tallyrun as t
 from desk import in_seconds, open_desk
 from devnet import ROOT
 from hsm import PIN, Token
+from tallyrun._hashing import digest
 from test_clearing import SHARE, Deal
 
 
@@ -222,3 +224,21 @@ def test_a_files_present_status_is_told_and_its_instructions_are_listed_in_pages
         ("--counterparty 26", 0),
     ]:
         assert len(desk.json(f"instructions 24 {words}")["own"]) == count
+
+
+def test_a_file_that_has_begun_goes_on_with_a_trade_id_in_seconds(desk):
+    row = Deal(desk, 42, 43).row(0, "deliver", asset="S5", quantity=1, cash="1.00")
+    row["trade"] = f"T@{desk.date // 1_000}"
+    file = desk.network.folder / "seconds.csv"
+    file.write_text(f"{','.join(row)}\n{','.join(map(str, row.values()))}\n")
+    assert "ends in seconds" in desk.complaint("submit seconds.csv")
+
+    # Release 0.3.0 took such a file.
+    begun = {
+        "network": desk.network.genesis.network,
+        "file": digest("bulk-file", file.read_bytes()),
+    }
+    file.with_suffix(".csv.journal").write_text(
+        json.dumps({"begun": begun}, default=bytes.hex) + "\n"
+    )
+    assert desk.run("submit seconds.csv").startswith("1 row: 1 pending")
