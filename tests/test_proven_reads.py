@@ -120,7 +120,7 @@ CELLS = [(read, reader) for read, row in TABLE.items() for reader in row.calls]
 # All else that a client offers. It asks no validator, or gives one's word and says so.
 UNPROVEN = {
     "rust": "new sign sign_with verifier committee min_height survey status unverified "
-    "pending_sides pending_page obligations elsewhere validators sign_with_at "
+    "pending_sides pending_page obligations elsewhere validators sign_with_at sign_as_given "
     "instructions list now sign_at declaration ask_around confirmation resume",
     "python": "open close sign survey instructions pending_sides obligations unverified",
     "java": "builder sign prove pendingOf pendingFor sidesOf sidesFor obligations "
