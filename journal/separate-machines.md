@@ -52,3 +52,10 @@ so there is no report of the lab's and no check, only each validator's log and m
 
 We have not traced which copies came first. Standbys admitted 25,000 of the 555,000 envelopes: they judge a burst's large envelope by their own small batches, which are ordered sooner.
 And a client gives an envelope a further lead, outside its budget, once a younger one has passed it. Among uneven lanes that is nearly always so.
+
+## The third trial
+
+**The questions.** One machine cannot run 100 validators at 200,000 a second, and with 16 the members' own lines fill first. Do [packed batches](packed-batches.md) let the tunnels carry `national`'s rate?
+And without them, where do the copies come from, and do [two limits in the client](bugs/k17-bad-lines.md#a-lasting-overload) end the collapse? A million accounts do for that, so each machine has 4 cores.
+
+Four cores could not execute the load, and standbys made copies of a quarter of it. So on 8 cores: what do a longer wait of standbys on busy lanes, and ordering on trust under a steady load, each gain?

@@ -45,6 +45,17 @@ of ours takes a second or more to drain. The rate now doubles after that, as it 
 
 Reordering by 500 ms is left, and gives 7.5 to 9.4 s. Packets that are overtaken pass for loss, which shrinks with the rate, so each test seems to succeed. We have not shown that any of this is what `bad-day` met.
 
+## A lasting overload
+
+On separate machines, `national` [collapsed](../separate-machines.md#national) to a twentieth of its rate, with the lanes' credit used up. Two rules of the client's could feed that, and both now have a limit.
+
+- **An envelope that a younger one had passed got a second lead for nothing.** On full lines some lanes always pass others. In `national --validators 16 --accounts 100000 --rate 20000 --seconds 60 --loss 0.1 --uplink 24`,
+  clients sent 28 MB for that reason, beside 68 MB that had a result. Such rounds now have a budget of their own: one for eight results, and 64 saved up.
+- **The oldest went first until it expired.** Once the line is as long as an envelope lives, all that gets in has moments left, and expires in the lane, unpaid. One with under 5 s left, and a fifth of its life, now gives way while the chain moves.
+
+Each has a test of the policy. **What either gains in a real overload is not measured:** we meant to, but [packed batches](../packed-batches.md) ended the overload of the lines. With both, 100 validators on 4 cores, which could execute
+five sixths of the load, gave results at a level rate for the 40 s that it lasted. That is too short for a collapse, so K17 keeps its words on one.
+
 ## Known issue
 
 When every line is too small for the load, commits can pause for 4 s and envelopes that were taken can expire. After bad weather,

@@ -3,5 +3,6 @@
 pub mod backfill;
 #[cfg(feature = "next-protocol")]
 mod compact_batch;
+pub(crate) mod packed;
 pub(crate) mod peer_message;
 pub mod snapshots;

@@ -11,6 +11,7 @@ use tallyrun_protocol::{
 
 use super::{
     backfill,
+    packed::Packed,
     snapshots::{Reply, Request},
 };
 
@@ -25,6 +26,8 @@ pub enum PeerMessage {
     BackfillRequest(backfill::Request),
     BackfillReply(backfill::Reply),
     Release(Release),
+    /// The frame of a [`Message::Batch`].
+    Packed(Packed),
     /// In place of [`Message::Batch`], in the made-up protocol version. A new kind goes above this one.
     #[cfg(feature = "next-protocol")]
     CompactBatch(Epoch, Box<crate::frames::compact_batch::CompactBatch>),
@@ -35,6 +38,8 @@ pub enum PeerMessage {
 pub(crate) enum BadFrame {
     #[error("it is too long for its kind, or a long page of blocks that was not asked for")]
     TooLong,
+    #[error("it does not unpack to a batch")]
+    BadlyPacked,
     #[error(transparent)]
     Undecodable(#[from] DecodeError),
 }
@@ -54,7 +59,7 @@ impl PeerMessage {
                 }
                 Err(_) => false,
             },
-            Ok((Kind::SnapshotReply | Kind::BackfillReply, _)) => true,
+            Ok((Kind::SnapshotReply | Kind::BackfillReply | Kind::Packed, _)) => true,
             #[cfg(feature = "next-protocol")]
             Ok((Kind::CompactBatch, _)) => true,
             Ok((Kind::SnapshotRequest | Kind::BackfillRequest | Kind::Release, _)) | Err(_) => {
@@ -96,6 +101,23 @@ impl PeerMessage {
     pub fn frame(&self) -> Bytes {
         codec::encode(self).into()
     }
+
+    /// The same, but [packed](Packed) if that pays with so many peers.
+    pub fn frame_for(&self, peers: usize) -> Bytes {
+        let frame = self.frame();
+        let is_batch = matches!(self, Self::Consensus(_, Message::Batch(_)));
+        let packed = is_batch.then(|| Packed::of(&frame, peers)).flatten();
+        packed.map_or(frame, |packed| Self::Packed(packed).frame())
+    }
+
+    /// The batch that it holds if it is packed, and else itself.
+    pub fn unpacked(self) -> Option<Self> {
+        let Self::Packed(packed) = self else { return Some(self) };
+        let frame = packed.unpack()?;
+        let kind = postcard::from_bytes::<(Kind, Epoch, MessageKind)>(&frame);
+        let is_batch = matches!(kind, Ok((Kind::Consensus, _, MessageKind::Batch)));
+        is_batch.then(|| Self::parse(&frame).ok())?
+    }
 }
 
 #[cfg(test)]
@@ -121,6 +143,19 @@ mod tests {
             })
         };
         PeerMessage::Consensus(Epoch(0), Message::Batches(sizes.iter().map(batch).collect()))
+    }
+
+    #[test]
+    fn a_batch_travels_packed_and_nothing_else_may() {
+        let page = batches(&[60_000; 2]);
+        let PeerMessage::Consensus(epoch, Message::Batches(both)) = &page else { unreachable!() };
+        let batch = PeerMessage::Consensus(*epoch, Message::Batch(both[0].clone()));
+        let frame = batch.frame_for(99);
+        assert!(frame.len() < 1_000);
+        assert_eq!(PeerMessage::parse(&frame).unwrap().unpacked().unwrap().frame(), batch.frame());
+
+        assert_eq!(page.frame_for(99), page.frame());
+        assert!(PeerMessage::Packed(Packed::of(&page.frame(), 99).unwrap()).unpacked().is_none());
     }
 
     #[test]

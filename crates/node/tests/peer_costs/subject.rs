@@ -69,7 +69,8 @@ pub(crate) fn limit(message: &PeerMessage) -> Limit {
         PeerMessage::BackfillRequest(_) => (20, 0, true),
         PeerMessage::BackfillReply(_) => (21, 0, false),
         PeerMessage::Release(_) => (22, 0, false),
-        // It is decoded as a batch is, and becomes one.
+        // Each is decoded as a batch is, and becomes one.
+        PeerMessage::Packed(_) => (5, 0, false),
         #[cfg(feature = "next-protocol")]
         PeerMessage::CompactBatch(..) => (5, 0, false),
     };
@@ -129,8 +130,9 @@ impl Subject {
     pub(crate) fn take(&mut self, from: ValidatorId, frame: &[u8]) -> Cost {
         let (mut cost, mut message) = (Cost::default(), None);
         let fits = PeerMessage::fits(frame, VALIDATORS.into(), || true);
-        cost.decoding =
-            self.measure(|_| message = fits.then(|| PeerMessage::parse(frame).ok()).flatten());
+        cost.decoding = self.measure(|_| {
+            message = fits.then(|| PeerMessage::parse(frame).ok()?.unpacked()).flatten()
+        });
         let limit = message.as_ref().map(limit);
         let foreseen = message.as_ref().map_or(0, PeerMessage::most_pairings) as u64;
         cost.kind = limit.as_ref().map(|limit| limit.kind);
