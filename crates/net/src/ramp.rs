@@ -22,6 +22,8 @@ const LONGEST_WAIT: Duration = Duration::from_millis(400);
 const MOST_PER_PEER: f64 = 250e3;
 /// This much of the rate may leave at once.
 const BURST: Duration = Duration::from_millis(25);
+/// What the line has lately carried in this time is no burst.
+const USUAL_LUMP: Duration = Duration::from_secs(1);
 
 pub(crate) struct Ramp {
     bytes_per_second: f64,
@@ -45,7 +47,9 @@ impl Ramp {
         } else {
             gentle.max(waiting / LONGEST_WAIT.as_secs_f64())
         };
-        self.is_bursting = waiting > gentle * (2 * BURST).as_secs_f64();
+        // A busy line's ordinary lumps are no news, and would make leaders wait for acknowledgements all day.
+        let usual = delivered * USUAL_LUMP.as_secs_f64();
+        self.is_bursting = waiting > usual.max(gentle * (2 * BURST).as_secs_f64());
     }
 
     /// One frame can be such a burst, and must not wait until the queues are next measured.
@@ -88,5 +92,11 @@ mod tests {
         assert_eq!(wait_ms(0.0, 4_000_000), (375, true));
         assert_eq!(wait_ms(0.0, 70_000_000), (0, true));
         assert_eq!(wait_ms(50e6, 700_000), (0, false));
+    }
+
+    #[test]
+    fn a_busy_line_s_ordinary_lump_is_spread_but_is_no_burst() {
+        assert_eq!(wait_ms(3e6, 700_000), (75, false));
+        assert_eq!(wait_ms(3e6, 4_000_000), (375, true));
     }
 }
