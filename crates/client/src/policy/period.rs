@@ -79,8 +79,11 @@ impl Overload {
 
     /// Whether the line is long although the chain moves. What an outage has held up can all get in afterwards.
     pub(super) fn is_lasting(&self, now: u64) -> bool {
-        let is_recent = |at: Option<u64>| at.is_some_and(|at| now < at + WAVE_MS);
-        is_recent(self.long_wait) && is_recent(self.last_result)
+        self.long_wait.is_some_and(|at| now < at + WAVE_MS) && self.has_results(now)
+    }
+
+    pub(super) fn has_results(&self, now: u64) -> bool {
+        self.last_result.is_some_and(|at| now < at + WAVE_MS)
     }
 
     pub(super) fn room_for_leftovers(&self, now: u64) -> u64 {

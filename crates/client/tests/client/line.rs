@@ -1,6 +1,6 @@
 //! The order in which envelopes get the little room that full validators have.
 
-use tallyrun_client::policy::{Delivery, Period, Reply, Roster, Terms};
+use tallyrun_client::policy::{Delivery, Period, Reply, Role, Roster, Terms};
 use tallyrun_protocol::{
     Digest, Timestamp,
     api::{Code, Problem},
@@ -93,4 +93,43 @@ fn neither_a_short_overload_nor_an_outage_changes_the_order_of_instructions() {
 #[test]
 fn instructions_that_outlast_their_envelope_have_no_period() {
     assert_eq!(Period::until(Timestamp(Timestamp::DAY_MS), Timestamp(0), 0), None);
+}
+
+#[test]
+fn one_that_would_expire_in_a_lane_lets_a_younger_one_go_first_unless_the_chain_had_stopped() {
+    for chain_moves in [true, false] {
+        let mut roster = Roster::new(0, [0]);
+        let mut submit = |signed: u64| {
+            let (expires, gives_up) = (signed + 30_000, u64::MAX);
+            let terms = Terms { bytes: 500, max_faulty: 0, expires, gives_up, lot: 0 };
+            Delivery::new(terms, &mut roster, signed)
+        };
+        let (earlier, mut old, mut young) = (submit(0), submit(0), submit(10_000));
+        let attempt = old.poll(&mut roster, 0)[0];
+        let refusal =
+            Problem { code: Code::Backlog, message: String::new(), retry_after_ms: Some(28_000) };
+        old.replied(&mut roster, attempt, Reply::Refused(refusal), 0);
+        if chain_moves {
+            earlier.certified(&mut roster, 0, 27_000);
+        }
+        assert!(old.poll(&mut roster, 27_500).is_empty());
+        assert!(young.poll(&mut roster, 27_500).is_empty());
+        assert_eq!(old.poll(&mut roster, 28_000).is_empty(), chain_moves);
+        assert_eq!(young.poll(&mut roster, 28_000).is_empty(), !chain_moves);
+    }
+}
+
+#[test]
+fn one_quick_result_does_not_get_every_older_envelope_a_second_lead() {
+    let mut roster = Roster::new(0, [0; 10]);
+    let mut send = |now| {
+        let terms = Terms { bytes: 10, max_faulty: 3, expires: 60_000, gives_up: u64::MAX, lot: 0 };
+        let mut delivery = Delivery::new(terms, &mut roster, now);
+        delivery.poll(&mut roster, now);
+        delivery
+    };
+    let mut slow = Vec::from_iter((0..500).map(|_| send(0)));
+    send(1_000).certified(&mut roster, 1_300, 1_900);
+    let attempts = slow.iter_mut().flat_map(|delivery| delivery.poll(&mut roster, 2_000));
+    assert_eq!(attempts.filter(|attempt| attempt.role == Role::Lead).count(), 64);
 }
