@@ -16,6 +16,7 @@
 //!
 //! No transaction runs more than twice, because its second run sees nothing speculative.
 
+mod counters;
 mod frontier;
 mod journal;
 mod pool;
@@ -30,7 +31,7 @@ pub use journal::{Exact, Journal, serial};
 pub use team::{Engine, Executor, Team};
 
 /// How many items a loop asks memory for at once, before it works through them.
-const STRIDE: usize = 64;
+const STRIDE: usize = 128;
 
 /// Counters, divided into shards that different threads can write.
 pub trait Store: Sync {

@@ -1,5 +1,6 @@
 //! The first run of each transaction, against the state before the block.
 
+use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use crate::{STRIDE, Shard, Store, Transaction, View};
@@ -25,11 +26,18 @@ pub(crate) enum Kind<F> {
 impl<K, F> Access<K, F> {
     /// What the access adds to its counter, modulo 2^64.
     pub(crate) fn delta(&self) -> u64 {
-        match self.kind {
-            Kind::Read => 0,
-            Kind::Credit => self.amount,
-            Kind::Debit(_) => self.amount.wrapping_neg(),
-        }
+        self.credit().wrapping_sub(self.debit())
+    }
+
+    /// In a shard the kinds follow one another at random, so this must not branch.
+    #[inline]
+    pub(crate) fn credit(&self) -> u64 {
+        select_unpredictable(matches!(self.kind, Kind::Credit), self.amount, 0)
+    }
+
+    #[inline]
+    pub(crate) fn debit(&self) -> u64 {
+        select_unpredictable(matches!(self.kind, Kind::Debit(_)), self.amount, 0)
     }
 }
 

@@ -6,9 +6,8 @@
 
 use std::hash::Hash;
 
-use foldhash::{HashMap, HashMapExt};
-
-use crate::speculation::{Chunk, Kind};
+use crate::counters::{Counters, NONE};
+use crate::speculation::Chunk;
 use crate::{STRIDE, Shard};
 
 #[derive(Clone, Copy)]
@@ -19,28 +18,11 @@ pub(crate) struct Version {
     previous: u32,
 }
 
-const NONE: u32 = u32::MAX;
-
-struct Counter<K> {
-    key: K,
-    latest: u32,
-    was_read: bool,
-    debits: u128,
-    credits: u128,
-}
-
-impl<K> Counter<K> {
-    /// Whether some transaction's result could depend on which others take effect.
-    fn is_doubtful(&self, before_block: u64) -> bool {
-        let may_wrap = u128::from(before_block) + self.credits > u128::from(u64::MAX);
-        self.was_read || self.debits > u128::from(before_block) || may_wrap
-    }
-}
-
 pub(crate) struct Versions<K> {
-    positions: HashMap<K, u32>,
-    counters: Vec<Counter<K>>,
+    counters: Counters<K>,
     versions: Vec<Version>,
+    /// The position of each version's counter.
+    owners: Vec<u32>,
     /// The counters on which order matters, with their values before the block.
     pub doubtful: Vec<(K, u64)>,
     /// The transactions that touch those counters.
@@ -57,37 +39,30 @@ impl<K: Copy + Eq + Hash> Versions<K> {
         let accesses =
             chunks.iter().map(|chunk| chunk.of_shard(index)).collect::<Vec<_>>().concat();
         assert!(accesses.len() < NONE as usize);
-        let mut positions = HashMap::with_capacity(accesses.len());
-        let mut counters = Vec::with_capacity(accesses.len());
+        let mut counters = Counters::with_capacity(accesses.len());
         let mut versions = Vec::with_capacity(accesses.len());
+        let mut owners = Vec::with_capacity(accesses.len());
         for access in &accesses {
-            let position = *positions.entry(access.key).or_insert_with(|| {
-                counters.push(Counter {
-                    key: access.key,
-                    latest: NONE,
-                    was_read: false,
-                    debits: 0,
-                    credits: 0,
-                });
-                counters.len() as u32 - 1
-            });
-            let counter = &mut counters[position as usize];
-            match access.kind {
-                Kind::Read => counter.was_read = true,
-                Kind::Credit => counter.credits += u128::from(access.amount),
-                Kind::Debit(_) => counter.debits += u128::from(access.amount),
-            }
+            let position = counters.open(access.key);
+            let counter = &mut counters.list[position as usize];
+            counter.add(access);
             versions.push(Version {
                 transaction: access.transaction,
                 delta: access.delta(),
                 previous: counter.latest,
             });
+            owners.push(position);
             counter.latest = versions.len() as u32 - 1;
         }
 
         let (mut doubtful, mut suspects) = (Vec::new(), Vec::new());
-        let needed: Vec<_> =
-            counters.iter().filter(|counter| counter.was_read || counter.debits > 0).collect();
+        let mut needed = Vec::with_capacity(counters.list.len());
+        for counter in &counters.list {
+            // A filter would be mispredicted for every other one.
+            let is_only_credited = !counter.is_ordered & (counter.debits == 0);
+            needed.push(counter);
+            needed.truncate(needed.len() - usize::from(is_only_credited));
+        }
         for stride in needed.chunks(STRIDE) {
             shard.prefetch(stride.iter().map(|counter| counter.key));
             for counter in stride {
@@ -100,14 +75,14 @@ impl<K: Copy + Eq + Hash> Versions<K> {
                 }
             }
         }
-        Self { positions, counters, versions, doubtful, suspects }
+        Self { counters, versions, owners, doubtful, suspects }
     }
 
     /// The counter's versions, latest first.
     pub(crate) fn of(&self, key: K) -> impl Iterator<Item = Version> {
         chain(
             &self.versions,
-            self.positions.get(&key).map_or(NONE, |&at| self.counters[at as usize].latest),
+            self.counters.position(key).map_or(NONE, |at| self.counters.list[at].latest),
         )
     }
 
@@ -120,21 +95,27 @@ impl<K: Copy + Eq + Hash> Versions<K> {
         tracked: &[(K, u64)],
     ) {
         let mut counters = self.counters;
-        for &(key, value) in tracked {
-            shard.update(key, |_| value);
-            if let Some(&position) = self.positions.get(&key) {
-                counters[position as usize].latest = NONE;
+        // The sums have every version in them, and most transactions succeed.
+        for (version, &owner) in self.versions.iter().zip(&self.owners) {
+            if results[version.transaction as usize].is_err() {
+                let counter = &mut counters.list[owner as usize];
+                counter.debits = counter.debits.wrapping_add(version.delta);
             }
         }
-        for (position, counter) in counters.iter().enumerate() {
-            if position.is_multiple_of(STRIDE) {
-                shard.prefetch(counters[position..].iter().take(STRIDE).map(|counter| counter.key));
+        for &(key, value) in tracked {
+            shard.update(key, |_| value);
+            if let Some(position) = counters.position(key) {
+                let counter = &mut counters.list[position];
+                counter.debits = counter.credits;
             }
-            let net = chain(&self.versions, counter.latest)
-                .filter(|version| results[version.transaction as usize].is_ok())
-                .fold(0, |net: u64, version| net.wrapping_add(version.delta));
-            if net != 0 {
-                shard.update(counter.key, |value| value.wrapping_add(net));
+        }
+        for stride in counters.list.chunks(STRIDE) {
+            shard.prefetch(stride.iter().map(|counter| counter.key));
+            for counter in stride {
+                let net = counter.credits.wrapping_sub(counter.debits);
+                if net != 0 {
+                    shard.update(counter.key, |value| value.wrapping_add(net));
+                }
             }
         }
     }

@@ -166,6 +166,17 @@ fn a_chain_of_payments_settles_without_reruns() {
 }
 
 #[test]
+fn debits_or_credits_whose_sum_wraps_are_taken_in_order() {
+    let half = 1 << 63;
+    let twice = |step| [program([step]), program([step])];
+    let report = compare(&eager(2), &counters([half]), &twice(Step::Debit(0, half)));
+    assert!(report.results[0].is_ok() && report.results[1].is_err());
+    let steps = [Step::Credit(0, half), Step::Debit(0, 1), Step::Credit(0, half)];
+    let report = compare(&eager(2), &counters([half]), &steps.map(|step| program([step])));
+    assert!(report.results[1].is_err());
+}
+
+#[test]
 fn each_round_of_a_long_list_sees_what_the_last_has_left() {
     let steps = |n: u64| match n % 7 {
         0 => [Step::Sweep(0, 1)],
