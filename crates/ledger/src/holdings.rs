@@ -70,7 +70,8 @@ struct Delivery {
 pub(crate) fn count<'a, B: Books>(books: &mut B, delivering: impl Iterator<Item = Group<'a>>) {
     let transactions = delivering.flat_map(|group| {
         let sweeps_nothing = move |position: u16, transaction: &Transaction| {
-            transaction.sweeps() && group.swept.amount(group.first_index + u32::from(position)) == 0
+            transaction.sweeps()
+                && group.source.swept.amount(group.source.first_index + u32::from(position)) == 0
         };
         group
             .transactions()

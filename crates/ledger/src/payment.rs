@@ -15,16 +15,21 @@ use crate::movement::{Failure, debit, deliver, require};
 use crate::swept::Swept;
 use crate::{Balance, Books, Registry, Standing, instruction};
 
-/// Transactions that settle together or not at all. Most groups are of one.
-#[derive(Clone, Copy)]
-pub(crate) struct Group<'a> {
+/// What the groups of one envelope have in common.
+pub(crate) struct Source<'a> {
     pub content: &'a Content,
     /// It is set once all groups have been found, and before any runs.
     pub prepared: &'a OnceLock<(Matching<'a>, Clearing<'a>)>,
     pub swept: &'a Swept,
     /// The index in the block of the envelope's first transaction.
     pub first_index: u32,
-    /// Positions among its entries.
+}
+
+/// Transactions that settle together or not at all. Most groups are of one.
+#[derive(Clone, Copy)]
+pub(crate) struct Group<'a> {
+    pub source: &'a Source<'a>,
+    /// Positions among the envelope's entries.
     pub start: u16,
     pub end: u16,
 }
@@ -35,7 +40,7 @@ const _: () = assert!(Envelope::MAX_BYTES / 4 <= 1 << u16::BITS);
 impl<'a> Group<'a> {
     #[inline]
     pub(crate) fn transactions(self) -> impl Iterator<Item = (u16, &'a Transaction)> {
-        let entries = &self.content.entries[self.start.into()..self.end.into()];
+        let entries = &self.source.content.entries[self.start.into()..self.end.into()];
         (self.start..).zip(entries.iter().map(|entry| &entry.transaction))
     }
 }
@@ -106,7 +111,7 @@ fn pay<B: Books, V: View<B, Failure>>(
     position: u16,
 ) -> Result<(), Outcome> {
     use Transaction::*;
-    let signers = &group.content.signers[..];
+    let signers = &group.source.content.signers[..];
     match *transaction {
         Transfer { from, to, asset, .. } | Sweep { from, to, asset } => {
             let sender = check_transfer(view.store(), from, to, asset, signers)?;
@@ -127,13 +132,15 @@ fn pay<B: Books, V: View<B, Failure>>(
         }
         // What moves depends on the other side, and on what either has on hold.
         Instruct(_) | InstructDated(_) | Cancel(_) => {
-            let (matching, _) = group.prepared.get().expect("it is set before any group runs");
-            let step = matching.step(group.first_index + u32::from(position));
+            let (matching, _) =
+                group.source.prepared.get().expect("it is set before any group runs");
+            let step = matching.step(group.source.first_index + u32::from(position));
             instruction::run(view, matching, step, signers)
         }
         Book(_) | Settle(_) | Waive(_) => {
-            let (_, clearing) = group.prepared.get().expect("it is set before any group runs");
-            clearing.run(view, group.first_index + u32::from(position), signers)
+            let (_, clearing) =
+                group.source.prepared.get().expect("it is set before any group runs");
+            clearing.run(view, group.source.first_index + u32::from(position), signers)
         }
         Issue { asset, .. } | Redeem { asset, .. } => {
             let issuer = view.store().registry().issuer_of(asset).ok_or(Outcome::UnknownAsset)?;
@@ -195,7 +202,7 @@ fn take<B: Books, V: View<B, Failure>>(
         Amount::Units(units) => units,
         Amount::WholeBalance => {
             let all = view.read(source.expect("only an account has a balance"));
-            group.swept.note(group.first_index + u32::from(position), all);
+            group.source.swept.note(group.source.first_index + u32::from(position), all);
             all
         }
     };
