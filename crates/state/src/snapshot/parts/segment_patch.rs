@@ -13,25 +13,33 @@ use crate::varint::{put, take};
 
 /// From what each block wrote in one shard. Each patch comes with the number of its segment.
 pub(super) fn encode(blocks: &[&[Written]]) -> Vec<(u128, Vec<u8>)> {
-    let mut done =
-        HashSet::with_capacity(blocks.iter().map(|block| block.len()).sum::<usize>() / 2);
-    let mut patches = Vec::<(u128, Vec<u8>)>::new();
-    for &(balance, amount) in blocks.iter().copied().flatten().rev() {
+    // One segment at a time, so that the set of what is done stays in the cache.
+    let mut segments = Vec::<Vec<Written>>::new();
+    for &written @ (balance, _) in blocks.iter().copied().flatten() {
+        let nth = Place::of(balance.account()).segment;
+        if nth >= segments.len() {
+            segments.resize(nth + 1, Vec::new());
+        }
+        segments[nth].push(written);
+    }
+    Vec::from_iter(segments.iter().filter_map(|written| {
+        let (balance, _) = written.first()?;
+        Some((u128::from(balance.account()) / segment::ACCOUNTS as u128, encode_one(written)))
+    }))
+}
+
+fn encode_one(written: &[Written]) -> Vec<u8> {
+    let mut done = HashSet::with_capacity(written.len());
+    let mut patch = Vec::with_capacity(8 * written.len());
+    for &(balance, amount) in written.iter().rev() {
         if done.insert(balance) {
-            let Place { segment: nth, offset, .. } = Place::of(balance.account());
-            if nth >= patches.len() {
-                patches.resize(nth + 1, Default::default());
-            }
-            let (number, patch) = &mut patches[nth];
-            *number = u128::from(balance.account()) / segment::ACCOUNTS as u128;
-            patch.extend(offset.to_le_bytes());
+            patch.extend(Place::of(balance.account()).offset.to_le_bytes());
             // So a standing, and what is held, take no more bytes than a plain asset.
-            put(patch, balance.asset().rotate_left(1).wrapping_add(1).into());
-            put(patch, amount);
+            put(&mut patch, balance.asset().rotate_left(1).wrapping_add(1).into());
+            put(&mut patch, amount);
         }
     }
-    patches.retain(|(_, patch)| !patch.is_empty());
-    patches
+    patch
 }
 
 /// Accounts from `len` on were opened and taken back, and are passed over.
