@@ -14,7 +14,7 @@ pub(crate) type Leaf = [u8; 256];
 /// Four digests.
 pub(crate) type Children = [u8; 128];
 
-const LANES: usize = 16;
+pub(crate) const LANES: usize = 16;
 
 // From the BLAKE3 specification.
 const IV: [u32; 8] = [
@@ -26,26 +26,22 @@ const ROOT: u8 = 8;
 const KEYED_HASH: u8 = 16;
 
 pub(crate) fn leaves(inputs: &[&Leaf]) -> Vec<[u8; 32]> {
-    leaves_beside(inputs, [])
-}
-
-/// Meanwhile it brings into the cache where each digest is to go.
-pub(crate) fn leaves_beside<'a>(
-    inputs: &[&Leaf],
-    places: impl IntoIterator<Item = &'a [u8]>,
-) -> Vec<[u8; 32]> {
-    hash_each(inputs, places.into_iter(), &IV, 0)
+    hash_each(inputs, leaves_into)
 }
 
 pub(crate) fn nodes(inputs: &[&Children]) -> Vec<[u8; 32]> {
-    nodes_beside(inputs, [])
+    hash_each(inputs, nodes_into)
 }
 
-pub(crate) fn nodes_beside<'a>(
-    inputs: &[&Children],
-    places: impl IntoIterator<Item = &'a [u8]>,
-) -> Vec<[u8; 32]> {
-    hash_each(inputs, places.into_iter(), &words_from_le_bytes_32(merkle::NODE_KEY), KEYED_HASH)
+/// For inputs that are in the cache, or on their way.
+#[inline]
+pub(crate) fn leaves_into(inputs: &[&Leaf], digests: &mut [[u8; 32]]) {
+    hash_into(inputs, &IV, 0, digests);
+}
+
+#[inline]
+pub(crate) fn nodes_into(inputs: &[&Children], digests: &mut [[u8; 32]]) {
+    hash_into(inputs, &words_from_le_bytes_32(merkle::NODE_KEY), KEYED_HASH, digests);
 }
 
 /// The next level up in a [`merkle::Tree`].
@@ -56,32 +52,39 @@ pub(crate) fn parents(level: &[Digest]) -> Vec<Digest> {
     nodes(&inputs).into_iter().map(Digest).collect()
 }
 
-fn hash_each<'a, const N: usize>(
+fn hash_each<const N: usize>(
     inputs: &[&[u8; N]],
-    mut places: impl Iterator<Item = &'a [u8]>,
-    key: &[u32; 8],
-    mode: u8,
+    hash: impl Fn(&[&[u8; N]], &mut [[u8; 32]]),
 ) -> Vec<[u8; 32]> {
-    let platform = Platform::detect();
     let mut digests = vec![[0; 32]; inputs.len()];
     let mut ahead = inputs.iter();
     ahead.by_ref().take(LANES).for_each(|input| prefetch(*input));
     for (batch, out) in inputs.chunks(LANES).zip(digests.chunks_mut(LANES)) {
         ahead.by_ref().take(LANES).for_each(|input| prefetch(*input));
-        places.by_ref().take(LANES).for_each(prefetch);
-        let out = out.as_flattened_mut();
-        platform.hash_many(
-            batch,
-            key,
-            0,
-            IncrementCounter::No,
-            mode,
-            CHUNK_START,
-            CHUNK_END | ROOT,
-            out,
-        );
+        hash(batch, out);
     }
     digests
+}
+
+#[inline]
+fn hash_into<const N: usize>(
+    inputs: &[&[u8; N]],
+    key: &[u32; 8],
+    mode: u8,
+    digests: &mut [[u8; 32]],
+) {
+    let platform = Platform::detect();
+    let out = digests[..inputs.len()].as_flattened_mut();
+    platform.hash_many(
+        inputs,
+        key,
+        0,
+        IncrementCounter::No,
+        mode,
+        CHUNK_START,
+        CHUNK_END | ROOT,
+        out,
+    );
 }
 
 #[cfg(test)]

@@ -43,6 +43,14 @@ pub(crate) fn prefetch<T: ?Sized>(value: &T) {
     }
 }
 
+/// The same for one that may begin in the middle of a cache line, and so end in one more.
+#[inline]
+pub(crate) fn prefetch_unaligned<T: ?Sized>(value: &T) {
+    prefetch(value);
+    let start = std::ptr::from_ref(value).cast::<u8>();
+    prefetch_line(start.wrapping_add(size_of_val(value).saturating_sub(1)));
+}
+
 #[cfg(target_arch = "x86_64")]
 #[inline]
 fn prefetch_line(address: *const u8) {

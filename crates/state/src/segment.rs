@@ -4,10 +4,10 @@
 //! snapshot.
 
 mod encoding;
+mod portfolios;
 mod preserved;
 
 use bytes::BytesMut;
-use foldhash::HashMap;
 use tallyrun_ledger::Standing;
 use tallyrun_protocol::merkle::ARITY;
 use tallyrun_protocol::record::{
@@ -16,9 +16,10 @@ use tallyrun_protocol::record::{
 };
 use tallyrun_protocol::{Account, AssetId, Digest, Holding, PartyId};
 
+use self::portfolios::Portfolios;
 use self::preserved::Preserved;
 use crate::hashing::{self, Children, Leaf};
-use crate::memory::{Arena, prefetch};
+use crate::memory::{Arena, prefetch, prefetch_unaligned};
 use crate::portfolio::{Portfolio, amount_among};
 
 /// Levels of the tree above the leaves.
@@ -27,13 +28,15 @@ pub(crate) const LEAVES: usize = ARITY.pow(HEIGHT as u32);
 pub(crate) const ACCOUNTS: usize = LEAVES * PER_LEAF;
 
 const RECORDS_LEN: usize = LEAVES * size_of::<Leaf>();
+/// So many portfolios are hashed together, which fill the batches and still fit the cache.
+const HASHED_TOGETHER: usize = 128;
 pub(crate) const CASH: u32 = AssetId::CASH.0 as u32;
 
 pub(crate) struct Segment {
     /// The records, and then each level's digests from the leaves' to the root.
     memory: BytesMut,
     /// For the records that say [`MANY`].
-    portfolios: HashMap<u16, Portfolio>,
+    portfolios: Portfolios,
     /// While a snapshot still needs this segment: the accounts that have changed, as they were.
     preserved: Option<Preserved>,
 }
@@ -48,7 +51,7 @@ impl Segment {
     pub(crate) fn new(arena: &Arena) -> Self {
         Self {
             memory: arena.take(level_start(HEIGHT) + 32),
-            portfolios: HashMap::default(),
+            portfolios: Portfolios::new(arena),
             preserved: None,
         }
     }
@@ -85,7 +88,7 @@ impl Segment {
         if asset == CASH {
             cash_in(record)
         } else if record[COUNT_AT] == MANY {
-            self.portfolios[&offset].get(asset)
+            self.portfolios.of(offset).get(asset)
         } else {
             amount_among(record[SECURITIES_AT..].as_chunks().0, asset)
         }
@@ -107,25 +110,26 @@ impl Segment {
 
     fn set_in_portfolio(&mut self, offset: u16, asset: u32, amount: u64) -> bool {
         let record: &mut [u8; 64] = &mut self.memory.as_chunks_mut().0[usize::from(offset)];
-        let portfolio = self.portfolios.entry(offset).or_insert_with(|| {
+        if record[COUNT_AT] != MANY {
             record[COUNT_AT] = MANY;
             let slots = record[SECURITIES_AT..].as_chunks().0.to_vec();
             record[SECURITIES_AT..].fill(0);
-            Portfolio::new(slots)
-        });
+            self.portfolios.insert(offset, Portfolio::new(slots));
+        }
+        let portfolio = self.portfolios.of_mut(offset);
         portfolio.set(asset, amount);
         if portfolio.len() > INLINE {
             return true;
         }
         record[COUNT_AT] = INLINE as u8;
         record[SECURITIES_AT..].copy_from_slice(portfolio.slots().as_flattened());
-        self.portfolios.remove(&offset);
+        self.portfolios.remove(offset);
         false
     }
 
     #[inline]
     fn portfolio(&self, offset: u16) -> Option<&Portfolio> {
-        (self.record(offset)[COUNT_AT] == MANY).then(|| &self.portfolios[&offset])
+        (self.record(offset)[COUNT_AT] == MANY).then(|| self.portfolios.of(offset))
     }
 
     pub(crate) fn image(&self, offset: u16) -> Image {
@@ -167,12 +171,6 @@ impl Segment {
     #[inline]
     pub(crate) fn children(&self, level: usize, index: usize) -> &Children {
         &self.memory[level_start(level - 1)..].as_chunks().0[index]
-    }
-
-    /// A node's digest with its siblings', or nothing for the root.
-    #[inline]
-    pub(crate) fn family(&self, level: usize, index: usize) -> &[u8] {
-        if level < HEIGHT { self.children(level + 1, index / ARITY) } else { &[] }
     }
 
     #[inline]
@@ -269,27 +267,41 @@ pub(crate) fn prefetch_balances<'a>(balances: impl Iterator<Item = (&'a Segment,
     for (segment, offset, asset) in balances {
         prefetch(segment.record(offset));
         if asset != CASH {
+            segment.portfolios.prefetch_position(offset);
             securities.push((segment, offset, asset));
         }
     }
     let walks = securities
         .into_iter()
-        .filter_map(|(segment, offset, asset)| Some((segment.portfolio(offset)?, asset)));
+        .filter_map(|(segment, offset, asset)| Some((segment.portfolio(offset)?, asset)))
+        .inspect(|&(portfolio, _)| prefetch_unaligned(portfolio));
     Portfolio::prefetch(walks.collect());
 }
 
 /// Writes the digests of the portfolios at these places, a segment and an offset, into their records.
 pub(crate) fn rehash_portfolios(segments: &mut [Segment], places: &[(usize, u16)]) {
-    // They leave their maps meanwhile, so that all can be borrowed at once.
-    let mut taken: Vec<_> = (places.iter())
-        .filter_map(|&(segment, offset)| {
-            Some((segment, offset, segments[segment].portfolios.remove(&offset)?))
-        })
-        .collect();
-    let digests = Portfolio::digests(taken.iter_mut().map(|(_, _, portfolio)| portfolio).collect());
-    for ((segment, offset, portfolio), digest) in taken.into_iter().zip(digests) {
-        segments[segment].record_mut(offset)[SECURITIES_AT..][..32].copy_from_slice(&digest);
-        segments[segment].portfolios.insert(offset, portfolio);
+    for places in places.chunks(HASHED_TOGETHER) {
+        for &(segment, offset) in places {
+            prefetch(segments[segment].record(offset));
+            segments[segment].portfolios.prefetch_position(offset);
+        }
+        // One that has shrunk since it changed may have gone back into its record.
+        let mut places = places.to_vec();
+        places.retain(|&(segment, offset)| {
+            segments[segment].portfolio(offset).map(prefetch_unaligned).is_some()
+        });
+        // They leave their lists meanwhile, so that all can be borrowed at once.
+        let mut taken = Vec::from_iter(places.iter().map(|&(segment, offset)| {
+            std::mem::replace(
+                segments[segment].portfolios.of_mut(offset),
+                Portfolio::Page(Vec::new()),
+            )
+        }));
+        let digests = Portfolio::digests(taken.iter_mut().collect());
+        for ((segment, offset), portfolio, digest) in itertools::izip!(places, taken, digests) {
+            segments[segment].record_mut(offset)[SECURITIES_AT..][..32].copy_from_slice(&digest);
+            *segments[segment].portfolios.of_mut(offset) = portfolio;
+        }
     }
 }
 
