@@ -11,8 +11,9 @@ use crate::{Report, Store, Transaction, frontier, serial};
 /// Transactions of about a microsecond each that make it worth waking one more thread.
 const DEFAULT_GRAIN: NonZeroUsize = NonZeroUsize::new(400).unwrap();
 /// A long list is run in rounds of at least so many transactions for each thread, so that what one step
-/// has written or read is still in the cache for the next.
-const ROUND_PER_THREAD: usize = 5_000;
+/// has written or read is still in the cache for the next. Each step ends in a wait for the
+/// slowest thread, so shorter rounds lose on a busy machine.
+const ROUND_PER_THREAD: usize = 25_000;
 
 /// Threads that sleep until there is a block to run. The caller's thread counts as one of them.
 pub struct Executor {

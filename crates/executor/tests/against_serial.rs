@@ -183,7 +183,7 @@ fn each_round_of_a_long_list_sees_what_the_last_has_left() {
         1..=3 => [Step::Credit(0, 1)],
         _ => [Step::Debit(1, 2)],
     };
-    let programs: Vec<_> = (0..35_001).map(|n| program(steps(n))).collect();
+    let programs: Vec<_> = (0..175_001).map(|n| program(steps(n))).collect();
     let report = compare(&eager(2), &counters([]), &programs);
     assert!(report.reruns > 0 && report.results.iter().any(Result::is_err));
 }
