@@ -170,6 +170,9 @@ The figures are for a chain of 2.4 million payments and trades over 10 million a
 So it takes six to seven cores, and on four nothing was gained. But 10.1 s of the 12 were serial, which more cores could not have helped. Five in six first sides wait for longer than a run, so one connection inserted and deleted
 46,000 open instructions a second. Now the shards insert them, sorted, and the views hide them until their height. Only the deletions must be in the run's own transaction. The member's part is selected while the last run is written.
 
+On a quiet EPYC with 32 cores, and with the server on the disk, one run exported 20 s of that load in **19.6 s** (36cd4acb): 2.2 million rows, or 113,000 a second. So it keeps up, with only 2% to spare, and would
+hardly catch up after a pause. We did not find out what holds it there.
+
 Over half of what is left goes on the indexes of the transactions. Dated instructions and obligations still go through the one connection, and we have not measured those.
 
 ## Statements in pages

@@ -3,7 +3,7 @@
 **The problem.** Offered twice the trades that they could execute, as two instructions each, the validators stayed busy and settled almost none. After 35 s, 250 trades a second settled where 6,800 had.
 
 **The answer.** Validators share their room by whom the instructions name, so all members' lines move at one pace. And all clients skip what waits in their lines at the same moments. About four fifths
-as many trades then settle as without the overload, but only two thirds did at a whole machine's peak. No program has to change.
+as many trades then settle as without the overload, but only 0.60 to 0.66 did at a whole machine's peak. No program has to change.
 
 ## Why it collapsed
 
@@ -50,7 +50,24 @@ These are single runs at 775f6827, with the members as they are. Those of `peak`
 |---|---|---|
 | `matched-overload` (seed 4273853511) | | **0.89** of those at the carried rate |
 | `peak --matched --rate 380000`, 30 s | 253,000 | The worst member's p99 was 2,096 ms, because of the first seconds |
-| `peak --matched --rate 760000`, 48 s | 166,000 | **0.66, a miss.** It was 0.81 for 34 s. Then results fell from 740,000 a second to about 450,000, and we do not know why |
+| `peak --matched --rate 760000`, 48 s | 166,000 | **0.66, a miss.** It was 0.81 for 34 s. Then results fell from 740,000 a second to about 450,000 |
+
+**The fall comes when leftovers expire.** Envelopes live for 30 s there, and then up to 4,000 a second need a statement from every validator. A validator's API goes from 0.5 cores to 1.8 for some six seconds, and its
+execution from 3.3 to 1.9, since all four share the machine with the members. With a lifetime of 100 s the API stayed at 0.5. We blamed [L19](bugs/l19-expiry-statements-read-whole-blocks.md), which was only about a third of that work.
+The rest is **not mended.** Each statement searches the index twice, each time on a history thread, and over a third of the API's time in a profile goes on waking threads. One job for a whole group, with one search for each envelope, should save most of it.
+
+These are single runs of 54 s at 760,000, at 36cd4acb, and were not checked. At 380,000, 252,000 trades a second settled, and the worst member's p99 was 2,288 ms.
+
+| | Trades a second | Of 252,000 | Trades for 100 results, after 6 s | The API's cores in the last 18 s |
+|---|---|---|---|---|
+| With L19 | 147,000 | 0.58 | 24 | 1.5 |
+| **As it is** | 152,000 | **0.60, a miss** | 26 | 1.2 |
+| Weights by first sides | 176,000; 152,000 | 0.70; 0.60 | 27; 26 | 1.2; 1.3 |
+
+The first run and the last met a host that was a little short of cores.
+
+**Free statements would not be enough.** Without an overload 40 results in 100 settle a trade, and periods alone would leave 33. But lines do not move at one pace: the busiest member gets a third of its load in, and small ones half to three quarters.
+If only first sides gave weight, a member that lags would be named more often, and so catch up. With slowed clocks on five cores that gave 30, 30 and 31 trades for 100 results, beside 28, 31 and 28. The gain is within the runs' spread, so we have not taken it. It is `first-sides` in [`experiments/overload`](../experiments/overload).
 
 ## What it costs
 

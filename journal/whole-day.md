@@ -103,6 +103,14 @@ found nothing in the first 1,672 blocks, which is about 265 s.
 The index had 5 to 10 files, a search took 1.0 to 1.3 ms, and there were 212 to 262 files from the fifth minute on. Memory rose with the holdings from 2,629 MiB at 100 s to about 4,180. The checker was stopped after 3,246 blocks, some 520 s, and had found nothing.
 It **missed** two limits: 48,414 transactions were refused once, and within the first 50 s memory reached 1.04 of the formula. An earlier attempt met a starved host, and gave no report.
 
+**The refusals are those of a new lane's credit.** In a run with slowed clocks all came between 0.5 and 1.1 s. Each of the four lanes then takes about 8 MB of work a second. Its first credit is 8 MiB, of which its heaviest
+party gets to see half, and the first results earn more only after 0.8 s. Twice the credit would do, but it is a rule of validity, and the bound on what a liar's junk can cost. So it stays, and so does this **miss**.
+
+**The formula had no term for the rate.** Memory rises by 120 MiB a second for the first seven seconds, and then by 50. The difference fits the notices of the 40 kept blocks and the changes that wait for a delta. After seven seconds a validator had
+436 MiB at 68,000 transactions a second, and 1,276 at 340,000, which was 1.15 of the formula. Without the larger state that is about 2,500 bytes for each transaction a second. Later the slack in the instructions' figures hides it.
+The manual now adds those bytes above 200,000 transactions a second, so at the scenario's own rate the limit is what it was. A run of 36 s on 32 cores (36cd4acb, seed 4057330206) then reached 0.85. Validators take no less than before.
+Doing without huge pages saved 80 MiB, and giving freed memory back sooner 16. Keeping fewer blocks would save up to 270, but a member that was a second behind would then cost a whole block's unpacking for each page.
+
 The folder took 9 to 13 GB although its budget is 2,000 MiB. Retention keeps all blocks since the older snapshot, and snapshots of this size last for two minutes.
 
 The memory formula keeps its 500 and 200 bytes for instructions, although they hold only 208 and 121. With those it would have been a fifth below the peak.

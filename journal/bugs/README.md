@@ -218,7 +218,7 @@ The table has the worst first. The number in an id only counts, and its letter s
 | [L16](l16-greedy-settler.md) | After a default, the settler left twice as much unsettled as it had to | fixed |
 | [L17](l17-rest-after-an-outage.md) | After an outage the settler rested for as long again | fixed |
 | [L18](l18-exporters-freed-memory.md) | The exporter took over 512 MiB on the largest block of events | fixed |
-| [L19](l19-expiry-statements-read-whole-blocks.md) | Once envelopes expired in an overload, validators executed two fifths less | fixed |
+| [L19](l19-expiry-statements-read-whole-blocks.md) | Each statement of expiry read a whole block's results | fixed |
 | [K17](k17-bad-lines.md) | On bad or narrow lines, envelopes expire and recovery is slow | **open, in part** |
 | [C8](c8-reflected-gaps.md) | Gaps in liars' lanes made honest validators flood each other | fixed |
 | [C36](c36-gap-closed-by-another-fork.md) | A liar's gap counted as closed if another fork of its lane was as long | fixed |
