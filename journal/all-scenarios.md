@@ -2,6 +2,107 @@
 
 CI runs the scenarios small, and without their limits on time. `.ci/all-scenarios` runs them whole. This is what it has shown so far.
 
+## At their default size, at 5e13d62
+
+62 scenarios ran once each, on two to seven cores of a Xeon whose other cores were compiling and testing. **37 met all their limits, and 25 did not. One of those, `costly`, also broke P5.** None lost data or gave a wrong answer.
+All 256 points of `crash-points` were reached and recovered, in 19 minutes on three cores.
+
+The limits suppose cores to spare, and 16 validators with their load take about four. So each row says how busy its cores were on average, and for how many of its seconds they were *full*, at 95% or more.
+Times are in ms. The p99 is the worst member's over the whole run, outages included, and is infinite if over 1% of its transactions were not certified. Most limits apply only to a part of the run.
+
+### The misses
+
+| Scenario | Seed | Cores | Busy | Full, s | p99 | Recoveries | What it missed (limit) | We take it for |
+|---|---|---|---|---|---|---|---|---|
+| `restart-all` | 1419241230 | 4 | 80% | 17 of 66 | 12,672 | 6,066; 8,980 | `recovery_ms` 8,980 (5,000) | C21 |
+| `partition-long` | 4146404493 | 3 | 81% | 85 of 347 | infinite | 18,945 | `recovery_ms` 18,945 (5,000); `worst_member_p99_ms` infinite (2,000) | Full cores |
+| `old-disk` | 1382752072 | 4 | 83% | 17 of 66 | 12,992 | 2,495; 11,876 | `recovery_ms` 11,876 (5,000) | C21 |
+| `empty-disk` | 4208239539 | 4 | 84% | 17 of 76 | 9,792 | 1,747; 8,411 | `recovery_ms` 8,411 (5,000) | C21 |
+| `snapshots` | 104201362 | 4 | 86% | 35 of 107 | 9,216 | 2,167; 5,645; 2,040 | `recovery_ms` 5,645 (5,000); `answer_again_ms` 18,588 (15,000) | C21 |
+| `liars` | 2458785244 | 4 | 83% | 2 of 68 | 2,976 |  | `worst_member_p99_ms` 2,976 (2,500) | K20 |
+| `matched-overload` | 1388973536 | 3 | 84% | 52 of 114 | infinite | 23,243 | `matched_goodput` 0.542 (0.8) | Full cores |
+| `mass-expiry` | 3866324337 | 3 | 81% | 32 of 95 | 20,480 |  | `worst_member_p99_ms` 21,376 (2,000) | Full cores |
+| `equivocator` | 2388729293 | 3 | 91% | 60 of 68 | 3,856 |  | `worst_member_p99_ms` 3,856 (2,500) | Full cores |
+| `last-moment-leader` | 1653997400 | 4 | 69% | 1 of 68 | 4,224 |  | `worst_member_p99_ms` 4,224 (2,500) | K20 |
+| `withholder` | 2235412834 | 4 | 74% | 1 of 67 | 3,280 |  | `worst_member_p99_ms` 3,280 (2,500) | K20 |
+| `lane-forker` | 2462452018 | 4 | 73% | 0 of 68 | 3,648 |  | `worst_member_p99_ms` 3,648 (2,500) | K20 |
+| `phantom` | 2256356804 | 4 | 72% | 1 of 66 | 4,016 |  | `worst_member_p99_ms` 4,016 (2,500) | K20 |
+| `usurper` | 488517227 | 4 | 70% | 0 of 66 | 2,816 |  | `worst_member_p99_ms` 2,816 (2,500) | K20 |
+| `junk` | 2822549009 | 4 | 71% | 0 of 67 | 2,752 |  | `worst_member_p99_ms` 2,752 (2,500) | K20 |
+| `costly` | 656681344 | 4 | 95% | 105 of 121 | infinite |  | `worst_member_p99_ms` infinite (2,500); `unanswered` 53,283 (1); `certified_share` 0.690 (1) | K14 |
+| `large-forker` | 2472661769 | 4 | 84% | 25 of 66 | 7,040 |  | `worst_member_p99_ms` 7,040 (2,500) | K20, full cores |
+| `sitter` | 3025775855 | 4 | 71% | 2 of 69 | 5,920 |  | `worst_member_p99_ms` 5,920 (2,500) | K20 |
+| `copier` | 1163376629 | 4 | 90% | 47 of 67 | 3,952 |  | `worst_member_p99_ms` 3,952 (2,500) | Full cores |
+| `concealer` | 1803426669 | 4 | 73% | 1 of 66 | 5,888 |  | `worst_member_p99_ms` 5,888 (2,500) | K20 |
+| `chatterer` | 1545392832 | 7 | 81% | 1 of 66 | 2,976 |  | `worst_member_p99_ms` 2,976 (2,500) | K20 |
+| `costly-gang` | 175991973 | 7 | 75% | 10 of 73 | 4,048 |  | `worst_member_p99_ms` 4,048 (2,500) | K20; the emulator fell behind |
+| `liars-matched` | 1878364791 | 4 | 82% | 33 of 75 | 3,328 |  | `worst_member_p99_ms` 3,328 (2,500) | K20, full cores |
+| `snapshots-matched` | 1039018096 | 4 | 88% | 56 of 117 | 18,048 | 2,333; 8,845; 2,280 | `recovery_ms` 8,845 (5,000) | C21 |
+| `liars-with-loss` | 2576911441 | 7 | 50% | 0 of 68 | 2,976 |  | `worst_member_p99_ms` 2,976 (2,500) | K20 |
+
+- **The slow recoveries** follow a restart of all, after which the cores were full for 10 s or more. That is [C21](bugs/c21-hundred-recover-late.md).
+- **Liars that are marked only [K20](bugs/k20-slow-results.md) miss the limit although the cores were hardly ever full.** More cores would not mend those.
+- **`costly`** left 53,283 transactions without a verdict, and 39,765 expired. Some envelopes had committed, and their members had no proof when the run ended. That is of the kind of [K14](bugs/k14-flooding-liars.md).
+- **"Full cores"** is a judgement from the load. We tested it only for these two, with more cores and fresh seeds. Neither had a violation then. Five short runs of the check from outside shared the cores during the partition.
+
+| Scenario | Seed | Cores | Busy | Full, s | p99 | Recoveries | What it missed (limit) |
+|---|---|---|---|---|---|---|---|
+| `partition-long` | 1179925574 | 7 | 48% | 0 of 345 | infinite | 3,322 | Nothing |
+| `costly` | 3361903637 | 7 | 73% | 23 of 78 | 5,056 |  | `worst_member_p99_ms` 5,056 (2,500) |
+
+### Those that met their limits
+
+| Scenario | Seed | Cores | Busy | Full, s | p99 | Recoveries |
+|---|---|---|---|---|---|---|
+| `crash-third` | 914353541 | 5 | 66% | 0 of 46 | 1,448 | 1,239 |
+| `silent-third` | 1756161232 | 4 | 72% | 0 of 46 | 1,984 | 2,002 |
+| `silent-leader` | 673379910 | 4 | 77% | 1 of 45 | 1,472 | 1,216 |
+| `pause-leaders` | 3132243269 | 4 | 81% | 5 of 66 | 3,024 | 1,238; 1,208; 1,397; 2,295 |
+| `jitter` | 2053638939 | 4 | 75% | 0 of 66 | 1,504 |  |
+| `partition` | 454793411 | 4 | 78% | 6 of 96 | infinite | 4,091; 3,912; 1,769 |
+| `partition-mute` | 2721623329 | 4 | 67% | 2 of 70 | infinite | 3,300 |
+| `partition-firewall` | 2988561676 | 4 | 72% | 9 of 76 | infinite | 2,818; 4,448 |
+| `disk-full` | 2536441681 | 4 | 78% | 2 of 66 | infinite | 1,383; 2,527 |
+| `backfill` | 1151105327 | 4 | 83% | 13 of 117 | 4,576 | 1,552 |
+| `fast-clocks` | 1534729214 | 4 | 75% | 0 of 35 | 1,224 | 1,062 |
+| `reconfigure` | 107091004 | 4 | 81% | 3 of 66 | 2,384 |  |
+| `loss-bursts` | 4125411955 | 7 | 50% | 0 of 55 | 1,040 | 1,032 |
+| `link-outages` | 1836843537 | 7 | 54% | 0 of 66 | 1,576 | 950; 1,048; 1,103 |
+| `mayhem` | 34567201 | 4 | 87% | 69 of 132 | infinite | 1,115; 1,987; 6,076; 3,210; 6,629; 4,467; 5,037; 3,014; 6,864; 4,969; 2,015; 1,671; 8,892; 6,465; 2,527; 10,903; 8,038; 1,729; 7,731; 4,823 |
+| `mixed-execution` | 1994748758 | 4 | 84% | 47 of 128 | infinite | 6,413; 4,092; 2,401; 4,217; 2,383; 2,311; 1,865; 6,560; 3,874; 5,051; 2,306; 1,338; 5,918; 3,960; 4,783; 2,559; 6,174; 3,524 |
+| `smoke` | 4273194976 | 2 | 64% | 0 of 13 | 2,960 | 1,804 |
+| `upgrade` | 1680239275 | 3 | 71% | 0 of 95 | 1,440 |  |
+| `power-loss` | 1158979996 | 2 | 80% | 27 of 127 | 16,192 | 7,810; 13,591; 5,818 |
+| `rejoin` | 2658073240 | 3 | 74% | 10 of 197 | 1,248 | 1,213; 1,224 |
+| `detour` | 2916310242 | 3 | 66% | 0 of 107 | 1,088 | 699 |
+| `narrow-curve` | 831847908 | 3 | 85% | 17 of 164 | infinite | 3,656; 4,542; 4,485; 6,862 |
+| `double-voter` | 712051153 | 4 | 73% | 0 of 66 | 1,824 |  |
+| `mute-leader` | 4105357463 | 4 | 73% | 0 of 66 | 2,224 |  |
+| `censor` | 4245951397 | 4 | 71% | 0 of 67 | 2,400 |  |
+| `bad-signer` | 2639892875 | 4 | 78% | 0 of 66 | 2,304 |  |
+| `false-certifier` | 3373960609 | 7 | 42% | 0 of 66 | 2,096 |  |
+| `false-root` | 2558206097 | 4 | 77% | 0 of 66 | 2,112 |  |
+| `flooder` | 3373065529 | 7 | 60% | 0 of 66 | 2,320 |  |
+| `time-bomb` | 3538766426 | 4 | 75% | 0 of 66 | 2,240 |  |
+| `client-liar` | 2871183043 | 4 | 75% | 0 of 66 | 2,024 |  |
+| `link-abuser` | 2164221805 | 7 | 47% | 0 of 68 | 2,008 |  |
+| `mayhem-matched` | 170418655 | 4 | 82% | 65 of 138 | infinite | 1,664; 1,395; 8,956; 2,849; 2,096; 2,898; 2,641; 2,575; 5,089; 3,583; 4,169; 2,183; 2,725; 22,480; 15,661; 9,955; 8,907 |
+| `client-liar-matched` | 1011112379 | 4 | 73% | 0 of 75 | 2,192 |  |
+| `crash-third-with-loss` | 2067450877 | 7 | 42% | 0 of 45 | 1,616 | 1,282 |
+| `partition-with-loss` | 4153808464 | 7 | 53% | 0 of 96 | infinite | 2,759; 2,613; 1,855 |
+| `disk-full-with-loss` | 3151579256 | 7 | 46% | 0 of 65 | infinite | 1,096; 2,288 |
+
+**Too large for these cores** were `lose-a-third`, `burst`, `overload`, `backlog`, `narrow-one-uplink`, `narrow-uplink`, `bad-day`, `closing-burst`, `huge-restart`, `large-join`, `clearing-day`, `clearing-day-crash`, and all with 100 validators.
+Three of them ran at the same commit on 32 EPYC cores, with no violation:
+
+| Scenario | Seed | Result |
+|---|---|---|
+| `lose-a-third` | 2957778123; 3253417977; 4023992132 | The worst second took 1,944; **2,080, a miss**; 1,880. The recoveries took 1,923; 2,123; 1,816 |
+| `overload` | 497953049 | Met its limits. The small members' p99 was 2,864 |
+| `closing-burst` | 810365346 | Met its limits. The p99 was 3,280, and the small members' 1,896 |
+
+All this was before packed batches, the standbys' grace, the budget for second leads, and the last changes to the executor and the state.
+
 ## Sixteen validators on six cores
 
 26 runs at efd3870, once each. Each had six cores, of a machine whose other cores were compiling and testing. The limits suppose cores to spare, so that is harsher than they were written for.

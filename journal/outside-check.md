@@ -26,6 +26,8 @@ With 33863016 both controls were caught, and `export --clearing` and `deltas --c
 
 On 77c20ea these were clean: `grouped`, `deputies -n 10`, `clearing`, `disks --churn --closed`, `rot`, `fresh_snapshot`, `lone_snapshot`, `small_budget`, `bulk_again` and the control `sabotage`. All 13 planted faults were caught.
 `deltas --clearing` (799088538) broke no rule, but was inconclusive, since it never saw "fetched a snapshot".
+The empty disk had replayed the chain before the state came. So the schedule now ends with one more lost disk, whose execution is slowed until it has fetched a state.
+On 5e13d62 that seed was then clean, and so was `deltas` with 1021635160.
 
 **A double settlement in the product is caught.** A copy of 5bce948 let a `settle` take neither of its obligation's counters, and lost the assertion that would then stop it. In 30 s of `clearing` (seed 268821274), six obligations
 settled in full twice within a block. Six rules were broken, among them "P2 outcomes differ" and "P11 a leg settled, and no member was told". That last one is new: the rules that need no model went by events alone,

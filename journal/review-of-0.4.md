@@ -118,6 +118,16 @@ validators, a fast one may refuse only when blocks must already be empty. And a 
 
 Only read. A page of a later epoch is kept only if it ends in the proven closing block, and is then checked like any answer. A false certificate in it is held against its own sender.
 
+## The executor's rounds and sums, and logging ahead
+
+Only read. Rounds depend on the number of threads, but nothing that a transaction sees does. Sums of 64 bits find the same doubtful counters as those of 128 did. Each way into a portfolio keeps its slots sorted, as the binary search needs.
+A batch that is logged ahead is known by its hash in the store and among the checked signatures, so no fork can stand in for it, and it is abandoned with its epoch. A cached checkpoint cannot turn a pruned height into an absence. Nothing was found.
+
+## Packed batches, the standbys' grace, and the retry budget
+
+Only read. None bears on a verdict. A few hundred packed bytes can cost the decoding of a megabyte, which is charged to their sender's time, but no liar of the lab sends such a frame.
+A leader that orders nothing makes the next block larger, and so can raise the grace, up to its 600 ms.
+
 ## Promises 90 to 102 of the check from outside
 
 Each was compared with its document, and each test that it names exists. Three narrow older promises, and each is a decision that the documents state with its price. Waiting for operators (92) is what keeps restored machines from a second chain. Asking
