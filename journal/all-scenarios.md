@@ -41,7 +41,7 @@ Times are in ms. The p99 is the worst member's over the whole run, outages inclu
 | `liars-with-loss` | 2576911441 | 7 | 50% | 0 of 68 | 2,976 |  | `worst_member_p99_ms` 2,976 (2,500) | K20 |
 
 - **The slow recoveries** follow a restart of all, after which the cores were full for 10 s or more. That is [C21](bugs/c21-hundred-recover-late.md).
-- **Liars that are marked only [K20](bugs/k20-slow-results.md) miss the limit although the cores were hardly ever full.** More cores would not mend those.
+- **Liars that are marked only [K20](bugs/k20-slow-results.md) miss the limit although the cores were hardly ever full.**
 - **`costly`** left 53,283 transactions without a verdict, and 39,765 expired. Some envelopes had committed, and their members had no proof when the run ended. That is of the kind of [K14](bugs/k14-flooding-liars.md).
 - **"Full cores"** is a judgement from the load. We tested it only for these two, with more cores and fresh seeds. Neither had a violation then. Five short runs of the check from outside shared the cores during the partition.
 
