@@ -44,6 +44,13 @@ async fn watch(client: Client) {
 }
 
 async fn ping(Client(shared): Client, validator: usize) {
+    let sent_ms = shared.ms();
     let was_answered = shared.links[validator].ping().await.is_ok();
-    shared.roster.lock().pinged(validator, was_answered, shared.ms());
+    let mut roster = shared.roster.lock();
+    let now_ms = shared.ms();
+    roster.pinged(validator, was_answered, now_ms);
+    // A survey is made once, in a busy moment, and adds its spread. Each millisecond of that delays a verdict by four.
+    if was_answered && validator == shared.config.home {
+        roster.measure(validator, now_ms - sent_ms);
+    }
 }

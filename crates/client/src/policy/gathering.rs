@@ -17,6 +17,10 @@ impl Gathering {
         self.alert_until = self.alert_until.max(until);
     }
 
+    pub(super) fn is_alert(&self, now: u64) -> bool {
+        now < self.alert_until
+    }
+
     /// Whether an envelope of that time may have had the lot of another.
     pub(super) fn may_have_shared(&self, sent: u64) -> bool {
         self.last_shared.is_some_and(|last| sent <= last)

@@ -41,6 +41,10 @@ impl Budget {
 }
 
 impl Rounds {
+    pub(super) fn youngest_result(&self) -> u64 {
+        self.youngest_result
+    }
+
     pub(super) fn count_result(&mut self, sent: u64) {
         self.youngest_result = self.youngest_result.max(sent);
         for budget in [&mut self.for_late, &mut self.for_passed] {

@@ -39,6 +39,8 @@ pub(super) struct Watch {
     lately_ms: u64,
     /// After a ping has failed, the next waits until this.
     next_ping: u64,
+    /// When the last ping left that was answered.
+    last_answered: Option<u64>,
 }
 
 impl Watch {
@@ -50,25 +52,33 @@ impl Watch {
         self.presence == Presence::Silent
     }
 
-    /// Counts a tick, and gives the validator up if its answer is overdue.
-    pub(super) fn tick(&mut self, round_trip_ms: u64) {
-        let Some((_, ticks)) = &mut self.ping else { return };
-        *ticks += 1;
-        let two_trips_ms = 2 * round_trip_ms.max(self.lately_ms);
-        if *ticks * TICK_MS >= two_trips_ms + RESEND_MS.min(NEAR_MS + two_trips_ms) {
-            self.presence = Presence::Silent;
-        }
+    /// When the ping left that it has yet to answer.
+    pub(super) fn asked(&self) -> Option<u64> {
+        self.ping.map(|(sent, _)| sent)
     }
 
-    pub(super) fn call(&mut self) {
-        if self.is_present() {
+    /// Counts a tick, and gives the validator up if its answer is overdue. Returns whether the next tick would.
+    pub(super) fn tick(&mut self, round_trip_ms: u64) -> bool {
+        let Some((_, ticks)) = &mut self.ping else { return false };
+        *ticks += 1;
+        let two_trips_ms = 2 * round_trip_ms.max(self.lately_ms);
+        let allowed = (two_trips_ms + RESEND_MS.min(NEAR_MS + two_trips_ms)).div_ceil(TICK_MS);
+        if *ticks >= allowed {
+            self.presence = Presence::Silent;
+        }
+        *ticks + 1 == allowed
+    }
+
+    /// Another has been silent `since` then. One that has answered a later ping has outlived it.
+    pub(super) fn call(&mut self, since: u64) {
+        if self.is_present() && self.last_answered <= Some(since) {
             self.presence = Presence::Called;
         }
     }
 
     /// Whether a ping is to leave now.
-    pub(super) fn begin_ping(&mut self, is_leading: bool, now: u64) -> bool {
-        let is_wanted = is_leading || !self.is_present();
+    pub(super) fn begin_ping(&mut self, is_needed: bool, now: u64) -> bool {
+        let is_wanted = is_needed || !self.is_present();
         let leaves = is_wanted && self.ping.is_none() && now >= self.next_ping;
         if leaves {
             self.ping = Some((now, 0));
@@ -77,6 +87,7 @@ impl Watch {
     }
 
     pub(super) fn answered(&mut self, now: u64) {
+        self.last_answered = self.asked();
         let took_ms = self.ping.take().map_or(0, |(sent, _)| now - sent);
         self.lately_ms = took_ms.max(self.lately_ms - self.lately_ms.div_ceil(MEMORY_PINGS));
         self.presence = Presence::Present;
