@@ -54,3 +54,20 @@ since a block has nothing to say about anybody. The transcripts keep their subje
 ## On real processes
 
 At c9fbff8, on 32 virtual EPYC cores without IFMA, the worst second of `lose-a-third` took 1,736, 1,872 and **2,128 ms, which is a miss** (seeds 110369883, 717393183 and 1240736219). One run of 9f4fade took 2,544.
+
+## Where the rest of the time went
+
+At 5e13d625 three more seeds gave 1,944, **2,080** and 1,880 ms. We logged each envelope's requests, and each validator's blocks, with [slowed clocks](ordering-cpu.md#how-it-was-measured). Times are from the crash.
+
+| What we saw | What changed | Then |
+|---|---|---|
+| A dead home's envelopes left for another lead at 430 ms, of which the roll call took 140. | The eight nearest are pinged a tick before the verdict. That copies nothing. | 300 to 340 ms |
+| A quarter of the clients took a tick more, since a busy start and the random spread had put their home over 20 ms away. | The home's pings measure its round trip. | All 30 verdicts came within 305 ms |
+| Members left homes that were alive, and drew dead leads. | [E22](bugs/e22-early-leader-rescues.md) | The next second fell from 1,928 to 1,400 ms |
+| Two voters lacked a dead lane's last batch, which held up the deputy's block by 300 ms, since every vote is needed. | Nothing. [A patch](../experiments/deputies/quiet-lanes.patch) asks near peers at once, but with it [a fixed seed fails](bugs/c54-views-lost-beside-a-mute-leader.md). | |
+| The deputy proposes at 450 to 580 ms. With a live home, the oldest envelope that waits for it takes up to 1,770 ms. | Nothing. That is 1.75Δ and a message. | |
+
+The wrong guess was dead standbys. The new lead comes long before any hold is overdue.
+To make leads of the standbys would have saved the roll call too, but with three copies for each wrong verdict.
+
+With that patch and the other three changes, on 32 EPYC cores, the seed that had missed (3253417977) gave 1,760 ms. Four fresh ones gave 1,568, 1,584, 1,752 and 1,656.

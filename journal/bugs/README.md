@@ -206,6 +206,8 @@ The table has the worst first. The number in an id only counts, and its letter s
 | [E3 = O9](e3-slow-after-loss.md) | After a spell of heavy loss, or of a line that carried next to nothing, the links stayed slow for up to 8 s | fixed |
 | [E8](e8-new-port.md) | When NATs gave the links new ports, nothing committed for 7 s | fixed |
 | [E9](e9-history-after-loss.md) | After a spell of heavy loss, a link did not deliver the history that was on its way | fixed |
+| [E23](e23-left-with-a-cut-off-home.md) | The last envelopes that a cut-off home had taken could wait 3.9 s | fixed |
+| [E22](e22-early-leader-rescues.md) | A leader that proposed early rescued envelopes which its parent block had ordered | fixed |
 | [E21](e21-refusal-beside-a-lost-request.md) | A client reported a refusal of an envelope that a validator had taken | fixed |
 | [E20](e20-standbys-in-lumps.md) | With a third lying, shared standbys made the worst member wait up to a third longer | fixed |
 | [E10](e10-line-that-grows-again.md) | When a busy validator's line has shrunk for some seconds and is whole again, its new batches wait for over 5 s | **open** |

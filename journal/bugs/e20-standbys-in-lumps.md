@@ -29,7 +29,7 @@ so the last column has the mean excess over the worst second's p99 of all member
 In the last row every envelope followed a rescue, which made half as many copies again. Now only those do that shared their standbys.
 
 On real processes, with the seed 81723, the mixed gang then gave 3,488 ms, and `withholder` 2,544 where 9f4fade gave 2,736. At 2a8d9a8c, `junk` gave 3,008 against 3,280, and `costly` 5,440 against 7,552. Those are single runs.
-**`link-abuser` gave 3,744, and still misses 3.5 s.** No second had a p99 over 2,300 ms for all members together, so that is a few envelopes of one member. We have not traced them.
+`link-abuser` gave **3,744**, which was [E23](e23-left-with-a-cut-off-home.md).
 
 **`sitter` still adds 0.7 to 1.7 s** to what its slow leaders cost alone, since a rescue must wait for one of their blocks to pass the envelope by. Three further changes each moved it by under 200 ms in three seeds: an avoided home as a
 fourth standby, two more standbys while the lead is not the home, and not waiting for the execution of what was proposed before the hold.

@@ -47,7 +47,7 @@ Since then, a deputy leads in the place of a suspect, or of a peer that is cut o
 | `junk` | 3,280 | **3,808** |
 | mixed | 3,840 | **5,280** |
 
-`link-abuser` gave **3,680** in 12 s with slowed clocks, and under 2,100 for all members together from the second second on. The last three were worse by more than a tenth, which was [E20](e20-standbys-in-lumps.md) and, for `junk`, C55. After E20, `link-abuser` gave 2,656 in 8 s with slowed clocks, but **3,744** in 20 s of real time.
+`link-abuser` gave **3,680** in 12 s with slowed clocks, and under 2,100 for all members together from the second second on. The last three were worse by more than a tenth, which was [E20](e20-standbys-in-lumps.md) and, for `junk`, C55. After E20, `link-abuser` gave 2,656 in 8 s with slowed clocks, but **3,744** in 20 s of real time, which was [E23](e23-left-with-a-cut-off-home.md).
 
 The `chatterer` is new. It floods as the `link-abuser` does, but with true messages, so that the rules for a peer against which nothing is proven stay under test.
 

@@ -28,8 +28,9 @@ Validators still let [five blocks](c56-unsealed-backlog.md) wait, beside the f f
 | No more waits than may be uncertified | 0, and the worst took 4,920 ms | 4,000 |
 | Both | 0, and the worst took 4,900 ms | 4,400 |
 
-So the third row makes it rarer, and does not end it. It has not been taken yet.
+So the third row makes it rarer, and does not end it. It has not been taken yet, and is kept as [`backlog/uncertified`](../../experiments/backlog/uncertified.patch).
 
 **Test.** `sim-late-lane` in `.ci/seeds` searches until a seed fails for this reason. `sim-lost-disk` still demands that the first 200 pass, so a change can make it fail by chance.
 
-At 77c20ea, two of the seeds 5,310,000 to 5,314,999 had one lane late, each among ten validators of which three lied: 5310666 and 5314971. We did not trace them. None forked.
+At 77c20ea, two of the seeds 5,310,000 to 5,314,999 had one lane late, each among ten validators of which three lied: 5310666 and 5314971. None forked. Both draw the tight limits, so they are this bug.
+After the outage their blocks are full or empty, and two or three views fail besides.
