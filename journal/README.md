@@ -132,6 +132,7 @@ does not have was measured on one of those.
 | [Crash points](crash-points.md) | Kill a validator before each system call, because random kills miss the bad moments. |
 | [The first version's figures](first-version.md) | Every run of the first version, the bad ones too. |
 | [The figures up to 0.3.0](figures-until-0.3.md) | Three versions on separate machines and on one, with each kind of liar. |
+| [The figures of 0.4.0](figures-0.4.md) | Timings on one machine, run by run, and in turns with earlier versions. |
 | [0.4.0 on separate machines](separate-machines.md) | The questions that one machine could not answer, and every run. |
 | [Long runs of the tests](past-test-runs.md) | Which seeds ran, what caught each weakened rule, and the first version's bugs. |
 | [The baseline](baseline.md) | Comparing with the first working commit showed that thread priorities had made things worse. |
