@@ -7,7 +7,7 @@ One in a hundred packets was dropped at the sender, and copies did the rest.
 
 1. **Batches travel compressed.** A validator then sends 90 Mbit/s in all.
 2. **Standbys give busy lanes up to 600 ms longer.** With the lines free but the cores short, they still admitted over a quarter of all bytes in the first ten seconds. They judged others' large batches by their own small ones.
-   The grace follows the median lane's work, which liars cannot raise, and is nothing at 40,000 a second.
+   The grace follows the median lane's work, which liars' own lanes cannot raise, and is nothing at 40,000 a second.
 3. **A busy line's ordinary lumps are no burst.** The heaviest member's envelopes reach each lane about once a second, and each counted as one. So every leader waited for acknowledgements all the time.
 
 ## Each part by itself
@@ -32,4 +32,6 @@ A frame of Zstandard may have thousands of tiny blocks, each with tables to buil
 
 ## What it costs
 
-On a chain as busy as this, an envelope that a liar sits on is rescued up to 600 ms later. A dead lead is still left at once, by the client.
+On a chain as busy as this, an envelope that a liar sits on is rescued up to 600 ms later. A dead lead is still left at once, by the client. A leader that orders nothing doubles the next block, and can so raise the grace for a moment.
+
+A few hundred packed bytes can cost as much as the longest batch, out of their sender's budget. None of the lab's liars sends such a frame.

@@ -59,3 +59,8 @@ And a client gives an envelope a further lead, outside its budget, once a younge
 And without them, where do the copies come from, and do [two limits in the client](bugs/k17-bad-lines.md#a-lasting-overload) end the collapse? A million accounts do for that, so each machine has 4 cores.
 
 Four cores could not execute the load, and standbys made copies of a quarter of it. So on 8 cores: what do a longer wait of standbys on busy lanes, and ordering on trust under a steady load, each gain?
+[The answers](packed-batches.md#each-part-by-itself) are on their own page. A first run on 4 cores was void, since the machines began 110 s after its start time, and the second had no report, since four of them were stopped too early.
+
+## The release's figures
+
+**The question.** What does the finished code give for the README's five cases? `national` and a million a second need 8 cores, and the other three are taken on 2, as before.
