@@ -102,7 +102,7 @@ impl PeerMessage {
         codec::encode(self).into()
     }
 
-    /// The same, but [packed](Packed) if that pays with so many peers.
+    /// The same, but packed if that pays with so many peers.
     pub fn frame_for(&self, peers: usize) -> Bytes {
         let frame = self.frame();
         let is_batch = matches!(self, Self::Consensus(_, Message::Batch(_)));
