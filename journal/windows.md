@@ -54,6 +54,8 @@ Two causes are likely. Accounts gather securities, and portfolios take a quarter
 | A snapshot preserves accounts in a list, and not a map | Not measured by itself |
 | Fat LTO with one unit of code, which we left | None: 0.215, 0.259 and 0.256 cores against 0.264, 0.243 and 0.251, in `quayline-local --validators 64`. It builds four times as long |
 
+[Executing two million a second](long-blocks.md) has the later changes and runs.
+
 ## What liars can cost
 
 - **Their lanes:** nothing more. Credit, `max_lane_work` and [the limit on heavy lanes](heavy-lanes.md) are unchanged, and the f fullest lanes still count for no window.
