@@ -7,7 +7,25 @@ These are the timings on one machine behind [Performance](../docs/performance.md
     target/release/tallyrun-lab run scenarios/NAME.toml --out DIR OPTIONS
 
 Times are in ms, and a miss is in bold. *p99* is the worst member's, and *cores* is the sum of a validator's `cores_by_use`. *Held* is how many seconds, over all cores, the host kept the machine waiting.
-No run broke a promise, and everything was certified unless it says otherwise. A new virtual machine is slow when it first touches its memory, so 64 GiB were written during the build, except at 5e13d625.
+No run broke a promise, and everything was certified unless it says otherwise. A new virtual machine is slow when it first touches its memory, so 64 to 88 GiB were written during the build, except at 5e13d625.
+
+## The release's code
+
+These ran at cdc0e43f, in three rounds that were held for 9, 85 and 18 s. The liars ran with `--validators 40 --loss 0.1 --seconds 20`, and their scenario's limit is 2,500.
+
+| Run | Round | Seed | p99 | Median | Worst second | Cores | Also |
+|---|---|---|---|---|---|---|---|
+| `peak --rate 2000000 --seconds 60` | 3 | 3746310517 | 1,720 | 692 | 1,824 | 4.39 | The first two seconds are the slowest |
+| `peak --matched --rate 300000 --seconds 60` | 2 | 2013503251 | 1,480 | 756 | 1,864 | 3.82 | |
+| `closing-burst` | 1 | 2499516893 | 2,432 | 916 | 2,384 | 0.298 | The small members wait 1,528 |
+| `lose-a-third` | 1 | 3851002180 | 1,840 | 1,016 | 1,896 | 0.140 | Commits resume after 1,804 |
+| | 2 | 3206051668 | 1,752 | 1,012 | 1,832 | 0.148 | 1,816 |
+| | 3 | 3582882405 | 1,816 | 1,008 | 1,936 | 0.144 | 1,855 |
+| `liars --liars link-abuser` | 1 | 3883261184 | 2,448 | 1,048 | 2,288 | 0.160 | |
+| `liars --liars false-certifier` | 1 | 3394621038 | 1,928 | 1,168 | 1,928 | 0.221 | The emulator fell behind |
+| `liars --liars costly` | 1 | 2990554482 | **4,320** | 1,424 | 3,472 | 0.450 | The same |
+| | 2 | 2864162562 | **6,816** | 1,664 | 5,824 | 0.408 | The same |
+| | 3 | 2309154795 | **3,088** | 1,488 | 3,008 | 0.362 | The same |
 
 ## The main job against 0.3.0
 
