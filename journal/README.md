@@ -54,6 +54,7 @@ does not have was measured on one of those.
 | [Passes](passes.md) | A request shows who is asking, by a signature on the validator's URL, so a copy cannot pass for the original. |
 | [Quotas](quotas.md) | What a party can cost is bounded by rules of the ledger, which the governors can change. |
 | [Windows by time](windows.md) | The work on its way follows the speed of execution, which carries two million a second for ten seconds, but not for a minute. |
+| [Long blocks](long-blocks.md) | What executing two million a second took. |
 | [A national load on real lines](packed-batches.md) | Batches travel compressed, standbys give busy lanes longer, and a steady load is ordered on trust. |
 | [A heavy member](heavy-member.md) | Its client spreads a burst over all validators, and their lines send it gently. |
 | [Heavy lanes](heavy-lanes.md) | A block's f heaviest lanes are held to a multiple of the others, which bounds what liars who pay can order. |

@@ -64,3 +64,21 @@ Four cores could not execute the load, and standbys made copies of a quarter of 
 ## The release's figures
 
 **The question.** What does the finished code give for the README's five cases? `national` and a million a second need 8 cores, and the other three are taken on 2, as before.
+
+**The results,** at cdc0e43 with the default build. All five miss their aims.
+
+| Case | Seed | Worst member's p99 | Median | Also |
+|---|---|---|---|---|
+| Healthy | 1799453042 | 1,616 | 988 | The first 17 seconds took 1,152 to 1,240. It was 1,216 at 5a46c5f |
+| 33 go silent | 1799453152 | 2,368 | 1,288 | The worst second took 2,048. Commits resumed after 1,672. No violation |
+| 33 liars, mixed | 1799453262 | 3,856 | 1,616 | Three views failed |
+| A million a second | 1799452735 | 13,632 | 1,760 | All was certified. For 13 seconds the p99 fell from 2,976 to 1,648, and then it rose to the end. Two views failed |
+| `national` | 1799452201 | infinite | 2,688 | 45.0 million messages had been executed after 145 s, of about 49 million |
+
+- **One machine of 2 cores left no record** of the healthy run or of the liars, so the lab counts both as failed, and its member's 0.6% of the load is not in their figures. Its host took a fifth of its time, and it had little to spare.
+  That may be why the healthy run's last seconds were slow, but we have not shown it.
+- **A million a second is far worse than [an earlier release's](figures-until-0.3.md) 2,080.** A validator sent 210 Mbit/s, and a machine's tunnel dropped 6,700 packets on average. We did not run both releases on the same machines,
+  so a fault of this one is not ruled out. Two machines could not read the chain afterwards.
+- **`national` has the records of only 89 machines.** The heaviest members' are missing, and so is the serial replay, so the median flatters it. Of what the 89 sent, 0.8% expired. Three validators had not caught up at the end, which the lab reports as P2.
+  On four of the missing machines the host took a quarter to two fifths of the time. The p99 of a second stayed within 1.9 to 6.3 s for 66 s, and then rose to 30. Validators refused for lag and for full lanes far more than for lines.
+  The largest took 24.9 GiB. It did not collapse as before: 421 MB of work went unpaid, where it was 974.
