@@ -82,3 +82,7 @@ Four cores could not execute the load, and standbys made copies of a quarter of 
 - **`national` has the records of only 89 machines.** The heaviest members' are missing, and so is the serial replay, so the median flatters it. Of what the 89 sent, 0.8% expired. Three validators had not caught up at the end, which the lab reports as P2.
   On four of the missing machines the host took a quarter to two fifths of the time. The p99 of a second stayed within 1.9 to 6.3 s for 66 s, and then rose to 30. Validators refused for lag and for full lanes far more than for lines.
   The largest took 24.9 GiB. It did not collapse as before: 421 MB of work went unpaid, where it was 974.
+
+### Is it the release or the machines?
+
+**The question.** Is this release slower than 0.3.0 at a million a second? Both run on the same 100 machines of 8 cores. The healthy run follows, since its record was not whole.
