@@ -1,6 +1,30 @@
 # The check from outside
 
-[The check](../tests/outside/README.md) has been run eleven times. This page has the last four runs, and [the earlier ones](#the-earlier-runs) in brief.
+[The check](../tests/outside/README.md) has been run twelve times. This page has the last five runs, and [the earlier ones](#the-earlier-runs) in brief.
+
+## The twelfth run
+
+**It is complete and has no violation, but three runs are inconclusive, and one of those may be a real miss.** It was on the release build and the jars that CI had made of cdc0e43, with a fresh seed.
+Fourteen runs at a time shared 32 cores, for 17 minutes.
+
+| Seed | Runs | Clean | Broke a rule | Inconclusive | Requests | Envelopes | Transactions replayed | Faults |
+|---|---|---|---|---|---|---|---|---|
+| 826472812 | 81 | 78 | 0 | **3** | 4,799,201 | 1,000,271 | 8,296,702 | 5,417 |
+
+These are first verdicts. Both controls were caught, and so were all 80 faults that `selftest` planted. Each of the three went over a limit on time while the checker was itself over a second late.
+
+| Run | Seed | What the record shows |
+|---|---|---|
+| `weather` | 826472821 | P4. After 4 s of heavy packet loss, the first new receipt and certified result took **6.5 s**. The cores were 79% busy, and the checker up to 1.1 s late. The run's other eight returns took at most 2.5 s |
+| `healing_epoch_bare -n 7` | 826472826 | P5. Two requests to one validator were given up after 2.4 and 3.5 s, of which 1.8 and 3.2 s were the checker's own delays. The cores were 83% busy |
+| `healing_bare -n 10` | 826472827 | P5. Twenty requests had no answer. The three that we read were given up after 2.3 to 2.7 s, with the checker's own delays at 1.5 to 3.0 s and the cores about 80% busy |
+
+The last two fit [the check's own delays](bugs/o40-the-checks-own-delays.md). **We have not shown that of `weather`.** Its chain gained 19 blocks in about the first 4 s of that wait, while one validator was passed over as leader
+and late batches held up votes. So blocks were being made, and we have not traced why no new envelope had a receipt.
+
+`epochs --closed` was clean, but took 665 s with its planted faults, where we had expected 300. We have not traced that either.
+
+Before this run, one of the code's authors made 16 of the 81 runs on 5e13d62, with the seed 880034994. All were clean.
 
 ## The eleventh run
 
