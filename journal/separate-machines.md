@@ -77,8 +77,8 @@ Four cores could not execute the load, and standbys made copies of a quarter of 
 
 - **One machine of 2 cores left no record** of the healthy run or of the liars, so the lab counts both as failed, and its member's 0.6% of the load is not in their figures. Its host took a fifth of its time, and it had little to spare.
   That may be why the healthy run's last seconds were slow, but we have not shown it.
-- **A million a second is far worse than [an earlier release's](figures-until-0.3.md) 2,080.** A validator sent 210 Mbit/s, and a machine's tunnel dropped 6,700 packets on average. We did not run both releases on the same machines,
-  so a fault of this one is not ruled out. Two machines could not read the chain afterwards.
+- **A million a second is far worse than [an earlier release's](figures-until-0.3.md) 2,080.** A validator sent 210 Mbit/s, and a machine's tunnel dropped 6,700 packets on average.
+  Two machines could not read the chain afterwards.
 - **`national` has the records of only 89 machines.** The heaviest members' are missing, and so is the serial replay, so the median flatters it. Of what the 89 sent, 0.8% expired. Three validators had not caught up at the end, which the lab reports as P2.
   On four of the missing machines the host took a quarter to two fifths of the time. The p99 of a second stayed within 1.9 to 6.3 s for 66 s, and then rose to 30. Validators refused for lag and for full lanes far more than for lines.
   The largest took 24.9 GiB. It did not collapse as before: 421 MB of work went unpaid, where it was 974.
@@ -86,3 +86,12 @@ Four cores could not execute the load, and standbys made copies of a quarter of 
 ### Is it the release or the machines?
 
 **The question.** Is this release slower than 0.3.0 at a million a second? Both run on the same 100 machines of 8 cores. The healthy run follows, since its record was not whole.
+
+| Case | Seed | Worst member's p99 | Median | Also |
+|---|---|---|---|---|
+| A million a second, 9f4fade | 1799453950 | 1,848 | 988 | Most seconds took 1,200 to 1,400. A validator took 1.96 cores |
+| A million a second, cdc0e43 | 1799454070 | **2,432** | 1,096 | Most took 1,450 to 1,750, and one view failed. It took 1.73 cores |
+| Healthy, cdc0e43 | 1799454190 | 1,152 | 904 | No envelope was rescued |
+
+Each ran once, with whole records and no violation. So the 13.6 s were mostly the machines', but **this release is slower at that rate,** by about 270 ms in a usual second. Its batches wait 25 ms longer to be sealed, and 66 ms longer
+for a proposal. The [gentle start of bursts](heavy-member.md#what-it-costs) is our guess for the latter.
