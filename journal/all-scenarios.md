@@ -103,6 +103,9 @@ Three of them ran at the same commit on 32 EPYC cores, with no violation:
 
 All this was before packed batches, the standbys' grace, the budget for second leads, and the last changes to the executor and the state.
 
+At 602d31b, four of those ran on four cores each, which are probably too few. **All failed.** `burst` and `bad-day` left accepted envelopes without a proof (P5). `narrow-one-uplink` (seed 1561087289) certified 0.909, with a gap of 6,216
+between commits. `narrow-uplink` (2470388296) carried 1,608 a second while narrow, and 160,082 expired. We have not shown that more cores mend them.
+
 ## Sixteen validators on six cores
 
 26 runs at efd3870, once each. Each had six cores, of a machine whose other cores were compiling and testing. The limits suppose cores to spare, so that is harsher than they were written for.

@@ -93,3 +93,9 @@ The rounds were held for 39, 1.6 and 0.4 s. `peak` ran in the first.
 ## A huge restart
 
 At 35854155, `huge-restart` with seed 2845332563 met its limit: the validator answered again after 3,065, with no cache dropped. It took 20,704 MiB and 2.03 cores. The p99 was 2,032, and 79,395,618 of 80,000,000 were certified. It was held for 0.7 s.
+
+## Against the first version
+
+In turns at `quayline-local --validators 64 --seconds 20`, 761c62f took 1,384, 1,408 and 1,360, and cdc0e43f 1,136, 1,120 and 1,112, on 0.74 of the processor time. A first try was held for 544 to 1,959 s a round.
+There they took 15,616, 24,192 and 2,352 against 1,720, 1,576 and 1,968. With 100 validators cdc0e43f then took 21 to 28 s, and 761c62f certified under 14% and listed violations, which we did not read.
+cdc0e43f also met the limits of `overload` (seed 232527408) and `backlog` (235998174).

@@ -4,7 +4,7 @@
 
 ## The twelfth run
 
-**It is complete and has no violation, but three runs are inconclusive, and one of those may be a real miss.** It was on the release build and the jars that CI had made of cdc0e43, with a fresh seed.
+**It is complete, and not clean: three runs were inconclusive, and one of them broke P4 when it was repeated.** It was on the release build and the jars that CI had made of cdc0e43, with a fresh seed.
 Fourteen runs at a time shared 32 cores, for 17 minutes.
 
 | Seed | Runs | Clean | Broke a rule | Inconclusive | Requests | Envelopes | Transactions replayed | Faults |
@@ -23,6 +23,9 @@ The last two fit [the check's own delays](bugs/o40-the-checks-own-delays.md). **
 and late batches held up votes. So blocks were being made, and we have not traced why no new envelope had a receipt.
 
 `epochs --closed` was clean, but took 665 s with its planted faults, where we had expected 300. We have not traced that either.
+
+An author of the code repeated the three with their seeds, on eight cores each. **`weather` broke P4,** with 6.2 s on cores that were 29% busy; it is listed under K17, and not traced. `healing_epoch_bare -n 7` was clean,
+and `healing_bare -n 10` inconclusive as before. `crowd -n 100` (seed 130503710; 109,263 requests and 237 faults) was inconclusive on P5, and broke no other rule.
 
 Before this run, one of the code's authors made 16 of the 81 runs on 5e13d62, with the seed 880034994. All were clean.
 
