@@ -151,8 +151,9 @@ def test_again_pays_only_what_failed_also_after_a_run_that_was_cut_off(desk):
     assert not (desk.network.folder / "first.csv").exists()
 
     # The next round signs its first envelope, and gives up on it at once.
+    # Without a key it would first have to read who owns the account, within that timeout.
     desk.fund({(payer, t.CASH): 50_000})
-    desk.run("submit short.csv --again --timeout 1ms", [6])
+    desk.run(f"submit short.csv --again --timeout 1ms {desk.key(22)}", [6])
     written = journal.read_bytes()
     left = {"settled": 4_100, "unknown": 3_500, "unsent": 400}
     assert desk.json("submit short.csv --status", [6])["counts"] == left

@@ -59,6 +59,9 @@ the export's tests, the accounts of `costs`, and the lab's liars. We found no te
 The shell that had started them ended while their labs were stopped, and the system hangs up on the stopped processes of such a group. Doing that on purpose failed it again. The lab now has a group of its own, and the test
 survives the same treatment. It then passed 20 of 20 runs, five at once on two cores. Its whole file passed twice on two cores.
 
+**A timeout that also bounded a read.** `test_again_pays_only_what_failed_also_after_a_run_that_was_cut_off` cuts a run off with `--timeout 1ms`. Given no key, the command first read the account's owner, and if that
+took longer it rightly signed nothing. On two busy cores that happened in 24 of 30 tries, and in none of 30 with the key, which the test now gives. Its assertions are the same.
+
 ## Known issue
 
 Some tests need their cores: the scenarios of narrow lines, the test of the largest block, and the lab's tests of a long stall and of a chain that is
