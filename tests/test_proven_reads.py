@@ -121,7 +121,8 @@ CELLS = [(read, reader) for read, row in TABLE.items() for reader in row.calls]
 UNPROVEN = {
     "rust": "new sign sign_with verifier committee min_height survey status unverified "
     "pending_sides pending_page obligations elsewhere validators sign_with_at sign_as_given "
-    "instructions list now sign_at declaration ask_around confirmation resume",
+    "instructions list now sign_at declaration ask_around confirmation resume "
+    "agreed_obligation agreed_obligations agreed_pending_sides agreed_due agreed_list",
     "python": "open close sign survey instructions pending_sides obligations unverified",
     "java": "builder sign prove pendingOf pendingFor sidesOf sidesFor obligations "
     "minHeight memory close",

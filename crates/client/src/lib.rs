@@ -22,6 +22,7 @@
 //! # Ok(()) }
 //! ```
 
+mod agreement;
 mod backlog;
 mod client;
 mod confirmation;
@@ -52,6 +53,7 @@ mod submit;
 mod verifier;
 mod watcher;
 
+pub use agreement::AgreementError;
 pub use client::{Client, Config, ConfigError, now};
 pub use confirmation::Confirmation;
 pub use endings::NoticeFollower;

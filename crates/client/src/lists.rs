@@ -3,6 +3,8 @@
 //! A list is one validator's word, and so is the height that it states. That validator must then prove
 //! a state that is as high, which raises the client's own height. So no later read goes back behind a
 //! list, and a liar gains nothing by stating a height that never comes.
+//!
+//! Such a list may be shown. Whatever is to be signed takes an [agreement](crate::agreement).
 
 use std::time::Duration;
 
@@ -126,7 +128,11 @@ impl Client {
         self.read_state(Height(0), OPEN_PAGES, within, ask).await
     }
 
-    async fn have_proven(&self, validator: usize, height: Height) -> Result<(), Failure> {
+    pub(crate) async fn have_proven(
+        &self,
+        validator: usize,
+        height: Height,
+    ) -> Result<(), Failure> {
         if height > self.0.verifier.memory().height() {
             self.ask_account(validator, AccountId(0), height).await?;
         }

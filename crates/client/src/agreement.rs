@@ -1,0 +1,269 @@
+//! Has f+1 validators agree on what has no proof. Only what is read this way may enter a signature.
+//!
+//! An entry that is returned was so in some state at or above the read's height, and one that is left out was
+//! absent from some such state.
+
+use std::{pin::pin, time::Duration};
+
+use futures::{
+    StreamExt, TryStreamExt,
+    future::try_join,
+    stream::{self, FuturesUnordered},
+};
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use tallyrun_protocol::{
+    Checkpoint, Digest, Height, PartyId, ValidatorId,
+    api::{ListedObligation, ObligationFilter, PendingInstruction, PendingSide, Whose},
+};
+use tokio::{sync::OnceCell, time::sleep};
+
+use crate::{
+    Client, Failure, ReadError,
+    policy::{Fault, Page, Tally, Vote},
+    read::patience,
+};
+
+/// Before a validator is asked the same again. By then it has seen a later block.
+const PAUSE: Duration = Duration::from_millis(250);
+const IDS_AT_ONCE: usize = 32;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AgreementError {
+    /// Waiting does not help.
+    #[error(
+        "this has no proof, so {needed} validators must agree on it, but the client has the address \
+         of only {known}; give it every validator's address"
+    )]
+    TooFewAddresses { known: usize, needed: usize },
+    #[error(
+        "this has no proof, and no {needed} validators agreed on it in time ({answered} answered{})",
+        .last.as_ref().map(|last| format!("; last failure: {last}")).unwrap_or_default()
+    )]
+    NotReached { answered: usize, needed: usize, last: Option<Failure> },
+    #[error(transparent)]
+    Read(#[from] ReadError),
+}
+
+impl Client {
+    /// Each of these obligations with its marks, or that there is none, as f+1 validators agree. No answer is
+    /// older than the [present height](Self::present_height). `within` is for each.
+    pub async fn agreed_obligations(
+        &self,
+        ids: &[Digest],
+        within: Duration,
+    ) -> Result<Vec<Option<ListedObligation>>, AgreementError> {
+        if ids.is_empty() {
+            return Ok(Vec::new());
+        }
+        let panel = &Panel::of(self, within).await?;
+        let height = self.present_height(within).await?;
+        let find = |id| async move {
+            let filter = ObligationFilter { id: Some(id), ..ObligationFilter::default() };
+            let ask = |validator| async move {
+                let mut listed = self.ask_obligations(validator, filter, height).await?;
+                self.have_proven(validator, listed.height).await?;
+                Ok(Page::whole(listed.list.pop().map(|found| (id, found))))
+            };
+            Ok(panel.agree(ask).await?.entries.pop().map(|(_, found)| found))
+        };
+        stream::iter(ids.to_vec()).map(find).buffered(IDS_AT_ONCE).try_collect().await
+    }
+
+    /// The same for one.
+    pub async fn agreed_obligation(
+        &self,
+        id: Digest,
+        within: Duration,
+    ) -> Result<Option<ListedObligation>, AgreementError> {
+        Ok(self.agreed_obligations(&[id], within).await?.pop().flatten())
+    }
+
+    /// Those of [`Self::pending_sides`] that are `wanted`, as f+1 validators agree. The list is no older than
+    /// the [present height](Self::present_height), and may have any length. `within` is for each page.
+    pub async fn agreed_pending_sides(
+        &self,
+        member: PartyId,
+        whose: Whose,
+        mut wanted: impl FnMut(&PendingSide) -> bool,
+        within: Duration,
+    ) -> Result<Vec<PendingSide>, AgreementError> {
+        let panel = Panel::of(self, within).await?;
+        let height = self.present_height(within).await?;
+        let (mut sides, mut from) = (Vec::new(), (Height(0), 0));
+        loop {
+            let ask = |validator| async move {
+                let listed =
+                    self.ask_instructions(validator, member, (whose, true), from, height).await?;
+                self.have_proven(validator, listed.height).await?;
+                Ok(Page::of(listed.list, PendingInstruction::PAGE, |it| (it.height, it.index)))
+            };
+            let Page { entries, end } = panel.agree(ask).await?;
+            sides.extend(entries.into_iter().map(|(_, side)| side).filter(&mut wanted));
+            match end {
+                Some((arrived, index)) if arrived <= height => from = (arrived, index + 1),
+                _ => return Ok(sides),
+            }
+        }
+    }
+
+    /// The obligations that were due in this block, as f+1 validators agree. Each is as it was then or later,
+    /// and one that has ended since may be missing. The events of the blocks that follow, up to what is then
+    /// [`Self::min_height`], make the list exact. `within` is for each page.
+    pub async fn agreed_due(
+        &self,
+        block: &Checkpoint,
+        within: Duration,
+    ) -> Result<Vec<ListedObligation>, AgreementError> {
+        let panel = Panel::of(self, within).await?;
+        let &Checkpoint { height, time, .. } = block;
+        let mut filter = ObligationFilter { due: Some(true), ..ObligationFilter::default() };
+        let mut due = Vec::new();
+        loop {
+            let ask = |validator| async move {
+                let mut listed = self.ask_obligations(validator, filter, height).await?;
+                // A proxy may have dropped the list's height.
+                if listed.height == height {
+                    listed.height = self.ask_status(validator).await?.committed;
+                }
+                self.have_proven(validator, listed.height).await?;
+                Ok(Page::of(listed.list, ListedObligation::PAGE, |it| it.place))
+            };
+            let Page { entries, end } = panel.agree(ask).await?;
+            let listed = entries.into_iter().map(|(_, listed)| listed);
+            due.extend(listed.filter(|it| it.obligation.due_since <= Some(time)));
+            filter.after = end.filter(|place| place.time <= time);
+            if filter.after.is_none() {
+                return Ok(due);
+            }
+        }
+    }
+
+    /// What f+1 validators agree on of a page that [`Self::list`] reads, at or above [`Self::min_height`].
+    /// `entries` picks what matters, each with a key, and leaves out what changes with every block.
+    pub async fn agreed_list<L: DeserializeOwned, K: Copy + Ord, T: Copy + PartialEq>(
+        &self,
+        path: &str,
+        entries: impl Fn(L) -> Vec<(K, T)>,
+        within: Duration,
+    ) -> Result<Vec<(K, T)>, AgreementError> {
+        let panel = Panel::of(self, within).await?;
+        let (height, entries) = (self.min_height(), &entries);
+        let ask = |validator| async move {
+            let listed = self.ask_list(validator, path, height).await?;
+            let page = Page::whole(entries(listed.list));
+            self.have_proven(validator, listed.height).await?;
+            Ok(page)
+        };
+        Ok(panel.agree(ask).await?.entries)
+    }
+}
+
+/// The validators that one read asks.
+struct Panel<'a> {
+    client: &'a Client,
+    within: Duration,
+    seats: Vec<OnceCell<Option<ValidatorId>>>,
+    /// One for each address. The first are asked first, and the rest only if those do not agree soon.
+    order: Mutex<Vec<usize>>,
+}
+
+impl<'a> Panel<'a> {
+    async fn of(client: &'a Client, within: Duration) -> Result<Self, AgreementError> {
+        client.ask_around(within).await?;
+        let shared = &*client.0;
+        let (voices, needed) = (&shared.confirmer.voices, client.committee().max_faulty() + 1);
+        if voices.len() < needed {
+            return Err(AgreementError::TooFewAddresses { known: voices.len(), needed });
+        }
+        let ranked = Vec::from_iter(shared.roster.lock().ranked(shared.ms()));
+        let mut order = voices.clone();
+        order.sort_by_key(|voice| ranked.iter().position(|it| it == voice).unwrap_or(usize::MAX));
+        Ok(Self {
+            client,
+            within,
+            seats: shared.links.iter().map(|_| OnceCell::new()).collect(),
+            order: Mutex::new(order),
+        })
+    }
+
+    /// Asks until enough validators agree on each entry of a page.
+    async fn agree<K, T, F>(&self, ask: impl Fn(usize) -> F) -> Result<Page<K, T>, AgreementError>
+    where
+        K: Copy + Ord,
+        T: Copy + PartialEq,
+        F: Future<Output = Result<Page<K, T>, Failure>>,
+    {
+        let ask = &ask;
+        let hear = |validator, pause: Option<Duration>| async move {
+            if let Some(pause) = pause {
+                sleep(pause).await;
+            }
+            (validator, try_join(self.seat_of(validator), ask(validator)).await)
+        };
+        let mut unasked = self.order.lock().clone().into_iter();
+        let first = Vec::from_iter(unasked.by_ref().take(self.tally().addresses));
+        let began_ms = self.client.0.ms();
+        let mut questions = FuturesUnordered::from_iter(first.iter().map(|&it| hear(it, None)));
+        let mut deadline = pin!(sleep(self.within));
+        let mut impatience = pin!(sleep(patience(self.within)));
+        let (mut votes, mut last_failure) = (Vec::<Vote<K, T>>::new(), None);
+        loop {
+            tokio::select! {
+                Some((validator, answer)) = questions.next() => {
+                    questions.push(hear(validator, Some(PAUSE)));
+                    match answer {
+                        Ok((seat, page)) => {
+                            votes.retain(|vote| vote.validator != validator);
+                            votes.push(Vote { validator, seat, page });
+                            if votes.len() < self.tally().addresses {
+                                continue;
+                            }
+                            if let Some(agreed) = self.tally().count(&votes) {
+                                self.prefer(&votes, &agreed);
+                                return Ok(agreed);
+                            }
+                        }
+                        Err(Failure::Deceived(epoch)) => return Err(ReadError::Deceived(epoch).into()),
+                        Err(failure) => last_failure = Some(failure),
+                    }
+                }
+                () = &mut impatience, if unasked.len() > 0 => {
+                    let (mut roster, now) = (self.client.0.roster.lock(), self.client.0.ms());
+                    for &silent in first.iter().filter(|&&it| votes.iter().all(|vote| vote.validator != it)) {
+                        roster.blame(silent, Fault::Slow, began_ms, now);
+                    }
+                }
+                () = &mut deadline => break,
+            }
+            questions.extend(unasked.by_ref().map(|it| hear(it, None)));
+        }
+        let (answered, needed) = (votes.len(), self.tally().addresses);
+        Err(match self.client.0.explain(last_failure) {
+            Some(Failure::LaterProtocol(later)) => ReadError::LaterProtocol(later).into(),
+            last => AgreementError::NotReached { answered, needed, last },
+        })
+    }
+
+    /// Any answer may bring news of a larger committee.
+    fn tally(&self) -> Tally {
+        let seats = self.client.committee().max_faulty() + 1;
+        Tally { seats, addresses: seats.max(self.client.0.confirmer.needed()) }
+    }
+
+    async fn seat_of(&self, validator: usize) -> Result<Option<ValidatorId>, Failure> {
+        let ask = || async move {
+            let seat = self.client.ask_status(validator).await?.validator;
+            Ok(self.client.committee().is_validator(seat).then_some(seat))
+        };
+        self.seats[validator].get_or_try_init(ask).await.copied()
+    }
+
+    /// So a silent validator or a liar delays only one page.
+    fn prefer<K: PartialEq, T: PartialEq>(&self, votes: &[Vote<K, T>], agreed: &Page<K, T>) {
+        self.order.lock().sort_by_cached_key(|&validator| {
+            let vote = votes.iter().find(|vote| vote.validator == validator);
+            (vote.is_none(), vote.is_some_and(|vote| vote.page != *agreed))
+        });
+    }
+}
