@@ -46,7 +46,7 @@ WEAKENINGS = {
          "(WEAK || SAME)"),
     ],
     "2: vote twice in a view": [
-        ("safety/rules.rs", "self.is_open() && Self::is_justified", "(WEAK || self.is_open()) && Self::is_justified"),
+        ("safety/rules.rs", "&& self.is_open()", "&& (WEAK || self.is_open())"),
         ("steps/vote.rs", "if !self.rules.is_open() ||",
          "if !(self.rules.is_open() || WEAK && !self.pacemaker.timed_out_in(view)) ||"),
         ("steps/vote.rs", "self.pacemaker.choose(block.id());",

@@ -102,15 +102,17 @@ impl Rules {
         self.view() > self.safety.closed
     }
 
-    /// Rules 1 and 2: one vote, in the current view alone, for a justified block.
+    /// Rules 1 and 2: one vote, in the current view alone, for a justified block. The vote may commit the
+    /// parent, so each later timeout must name a QC as high as the parent's.
     pub fn vote(
         &mut self,
         block: &Block,
         parent: QcCertified,
         tc: Option<&Verified<Tc>>,
     ) -> Option<Permit> {
-        let safe =
-            block.view == self.view() && self.is_open() && Self::is_justified(block, parent, tc);
+        let holds_qc = parent.view <= self.high_qc();
+        let is_timely = block.view == self.view() && self.is_open();
+        let safe = holds_qc && is_timely && Self::is_justified(block, parent, tc);
         safe.then(|| self.close(Statement::Vote { view: block.view, block: block.id() }))
     }
 

@@ -76,3 +76,24 @@ fn several_pages_without_qcs_are_fetched_although_every_other_answer_is_lost() {
     }
     panic!("it has got to {} of {}", s.status().proposed, top.height);
 }
+
+/// Otherwise the block that this vote helps to commit could be abandoned on the strength of that timeout.
+#[test]
+fn a_vote_on_a_block_that_came_by_a_walk_binds_every_later_timeout() {
+    let mut s = Stage::leading(4);
+    let b10 = s.block(&s.tip, 10);
+    let b11 = s.block(&b10, 11);
+    s.show(3, s.certificates(&b10, None));
+    let made_up = chain(&s, sibling(&b10), 1);
+    send(&mut s, 3, &made_up[..PAGE], false);
+    send(&mut s, 3, std::slice::from_ref(&b11), true);
+    send(&mut s, 3, &[b10.clone(), b11.clone()], false);
+    s.propose_with(&b11, s.certificates(&b10, None));
+    s.wait(DELAY_MS);
+    s.show(3, s.certificates(&b10, Some(11)));
+    for from in [2, 3] {
+        s.hear(from, s.timeout(from, 12, &b10));
+    }
+    let transcript = s.transcript();
+    assert_eq!(transcript[transcript.len() - 2..], ["vote 12", "timeout 12 qc 11"]);
+}
