@@ -30,13 +30,24 @@ pub(crate) struct ExecutedBlock {
     executed_at: Instant,
     /// A certificate, and at least the links from it to this checkpoint. Neighbours share them.
     proof: SetOnce<Arc<CheckpointProof>>,
+    /// Its proof would lead through checkpoints that this validator lacks, so none will come.
+    pub is_unprovable: bool,
 }
 
 impl ExecutedBlock {
     pub(crate) fn new(checkpoint: Checkpoint, results: BlockResults, tree: merkle::Tree) -> Self {
         let BlockResults { envelopes: results, notices } = results;
         let (endings, executed_at, proof) = (OnceLock::new(), Instant::now(), SetOnce::new());
-        Self { checkpoint, results, notices, endings, tree, executed_at, proof }
+        Self {
+            checkpoint,
+            results,
+            notices,
+            endings,
+            tree,
+            executed_at,
+            proof,
+            is_unprovable: false,
+        }
     }
 
     /// One that was not executed just now, so that its tree must be built.
@@ -48,6 +59,10 @@ impl ExecutedBlock {
     pub(crate) fn proven(proof: CheckpointProof, results: BlockResults) -> Self {
         let block = Self::stored(*proof.checkpoint(), results);
         Self { proof: SetOnce::new_with(Some(Arc::new(proof))), ..block }
+    }
+
+    pub(crate) fn unprovable(checkpoint: Checkpoint, results: BlockResults) -> Self {
+        Self { is_unprovable: true, ..Self::stored(checkpoint, results) }
     }
 
     pub(crate) fn has_results(&self) -> bool {
@@ -77,8 +92,9 @@ impl ExecutedBlock {
         CertifiedNotice { notice: self.notices[position].clone(), path, proof }
     }
 
+    /// Whether there is no certificate to wait for.
     pub(crate) fn is_certified(&self) -> bool {
-        self.proof.initialized()
+        self.proof.initialized() || self.is_unprovable
     }
 
     /// Waits until this block is certified, which it never is if this validator has diverged. Before the

@@ -4,7 +4,7 @@ use axum::Router;
 use bytes::Bytes;
 use tallyrun_consensus::{Message, Now};
 use tallyrun_net::BlackHoles;
-use tallyrun_protocol::{Block, Envelope, Urgency, ValidatorId};
+use tallyrun_protocol::{Block, Envelope, Height, Urgency, ValidatorId};
 
 pub type Hook<T> = Option<Box<T>>;
 
@@ -16,6 +16,8 @@ pub struct Hooks {
     pub router: Hook<dyn FnOnce(Router) -> Router + Send>,
     /// Is handed the means to cut this validator's links.
     pub black_holes: Hook<dyn FnOnce(BlackHoles) + Send>,
+    /// Peers that ask for an offer, or to fill a gap, are told that it holds nothing up to this height.
+    pub hides_up_to: Height,
 }
 
 /// Runs on the execution thread before each block, also one that is then abandoned. It can slow execution by sleeping, and corrupt

@@ -72,6 +72,8 @@ pub(crate) enum Input {
     EpochChanges(Vec<Arc<EpochChange>>),
     /// The time after the start in which to hear of later epochs is over.
     Listened,
+    /// A verified seal proves that this block has committed.
+    Sealed(Block),
     /// The state now comes from a snapshot taken after this block.
     Restored(Block),
 }

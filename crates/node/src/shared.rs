@@ -16,7 +16,7 @@
 //!
 //! | Meeting place | Who leaves what | Who takes it |
 //! |---|---|---|
-//! | `ordering` | `api`, `execute` and `disk`: an [`Input`](crate::mailbox::Input) | `ordering` |
+//! | `ordering` | `api`, `execute`, `transfer` and `disk`: an [`Input`](crate::mailbox::Input) | `ordering` |
 //! | `sigverify` | `ordering`: batches; `signatures`: verdicts | `execute` |
 //! | `execution_queue` | `ordering`: blocks; `api`: reads; `transfer`: a state | `execute` |
 //! | `certification` | `execute`: results; `ordering` and `execute`: certificates | `api`, `transfer` |
@@ -172,6 +172,7 @@ pub(crate) fn deal(
             epochs: known.clone(),
             links,
             history: history.clone(),
+            ordering: ordering.clone(),
             execution_queue: execution_queue.clone(),
             certification: certification.clone(),
             snapshot_store: snapshot_store.clone(),

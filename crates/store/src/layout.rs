@@ -6,5 +6,6 @@ pub(crate) const RESULTS: &str = "results";
 pub(crate) const IDS: &str = "ids";
 pub(crate) const BACKFILL: &str = "backfill";
 pub(crate) const RECOMPUTED: &str = "recomputed";
+pub(crate) const STRANDED: &str = "stranded";
 /// A file.
 pub(crate) const CHECKPOINTS: &str = "checkpoints";

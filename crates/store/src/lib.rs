@@ -25,6 +25,7 @@ mod log;
 mod reader;
 mod results;
 mod store;
+mod stranded;
 
 pub use backfill::WholeHeight;
 pub use error::{Error, Result};

@@ -4,7 +4,9 @@ use std::{path::Path, sync::Arc};
 
 use parking_lot::Mutex;
 use tallyrun_consensus::{Record, Recovered, Safety};
-use tallyrun_protocol::{BlockResults, Checkpoint, Digest, Height, Timestamp, ValidatorId};
+use tallyrun_protocol::{
+    BlockResults, Checkpoint, CommittedBlock, Digest, Height, Timestamp, ValidatorId,
+};
 
 use crate::{
     Error, Heights, Reader, Result, Results,
@@ -13,6 +15,7 @@ use crate::{
     folder::Folder,
     layout,
     results::{Executed, Recomputed, Upkeep},
+    stranded::Stranded,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -80,7 +83,8 @@ impl Store {
         let backfill = Backfill::open(&dir.join(layout::BACKFILL), &config, &folder)?;
         let reader = Reader::new(dir, chain.history.clone(), executed, backfill, recomputed);
         let _upkeep = Upkeep::start(reader.clone(), folder.clone())?;
-        let disk = Disk { config, reader, pruning: Arc::default(), folder };
+        let stranded = Arc::new(Stranded::new(dir.join(layout::STRANDED)));
+        let disk = Disk { config, reader, stranded, pruning: Arc::default(), folder };
         Ok((Self { chain, _upkeep, disk }, recovered))
     }
 
@@ -90,7 +94,10 @@ impl Store {
     /// record is appended all the same, but the caller should hold back until a sync succeeds.
     /// Any other error is fatal.
     pub fn append(&mut self, record: &Record) -> Result<()> {
-        self.chain.append(record)
+        match record {
+            Record::Stranded(blocks) => self.disk.stranded.keep(blocks),
+            _ => self.chain.append(record),
+        }
     }
 
     pub fn disk(&self) -> Disk {
@@ -112,6 +119,7 @@ impl Store {
 pub struct Disk {
     config: Config,
     reader: Reader,
+    stranded: Arc<Stranded>,
     /// Held while pruning. The checkpoints of the results below this height have been saved.
     pruning: Arc<Mutex<Height>>,
     folder: Arc<Folder>,
@@ -121,7 +129,7 @@ impl Disk {
     /// Makes every record appended before the call durable, with one write and one sync, while
     /// appending goes on. After [`Error::Full`] it may be tried again; any other error is fatal.
     pub fn sync(&self) -> Result<()> {
-        self.reader.history.log.sync()
+        self.stranded.write_before(|| self.reader.history.log.sync())
     }
 
     /// Fails for good once a sync has failed anywhere else in the folder, which is fatal too.
@@ -161,6 +169,17 @@ impl Disk {
     /// Keeps verified checkpoints of heights that are not held, durably and for good.
     pub fn fill_checkpoints(&self, checkpoints: &[Checkpoint]) -> Result<()> {
         self.folder.watch(self.reader.checkpoints.put(checkpoints.iter().copied().map(Ok)))
+    }
+
+    /// The [stranded](Record::Stranded) blocks at `height`, with those that were stranded together with them.
+    pub fn stranded_around(&self, height: Height) -> Result<Vec<CommittedBlock>> {
+        self.stranded.around(height)
+    }
+
+    /// Lets go of the stranded blocks whose heights have all been filled in.
+    pub fn release_stranded(&self) -> Result<()> {
+        let held = self.reader.whole_heights();
+        self.stranded.remove(|heights| Heights::from_iter([heights]).without(&held).count() == 0)
     }
 
     /// Fills in verified results for blocks that are held, durably. Their heights must rise.
@@ -213,6 +232,7 @@ impl Disk {
             // The index of the results follows in its next upkeep.
             executed.log.prune(u64::MAX, floor)?;
             recomputed.prune(floor)?;
+            self.stranded.remove(|heights| *heights.end() < floor)?;
             match stretch {
                 Some(stretch) if excess() > 0 => {
                     self.save_checkpoints(&stretch.held())?;

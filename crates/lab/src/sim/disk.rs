@@ -104,7 +104,7 @@ impl Image {
                 self.batches.retain(|(of, tip), _| *of != lane || !tips.contains(tip));
             }
             Record::Epoch(change) => self.epochs.push(change),
-            Record::Block(_) | Record::Batch(_) | Record::Evidence(_) => {}
+            Record::Block(_) | Record::Batch(_) | Record::Evidence(_) | Record::Stranded(_) => {}
         }
     }
 

@@ -50,6 +50,11 @@ pub(crate) async fn search(
             return Ok(Search::Coming);
         }
         let block = match executed_block(caller, height).await {
+            // A receipt takes no proof.
+            Err(Problem { code: Code::Pruned, .. }) => unprovable_block(caller, height).await,
+            block => block,
+        };
+        let block = match block {
             Err(Problem { code: Code::Pruned, .. }) => continue,
             block => block?,
         };
@@ -160,6 +165,14 @@ async fn executed_block(caller: &Caller, height: Height) -> Result<Arc<ExecutedB
     off_thread(caller, load).await
 }
 
+async fn unprovable_block(caller: &Caller, height: Height) -> Result<Arc<ExecutedBlock>, Problem> {
+    let load = move |shared: &Shared| {
+        let (checkpoint, results) = stored_results(shared, height)?;
+        Ok(Arc::new(ExecutedBlock::unprovable(checkpoint, results)))
+    };
+    off_thread(caller, load).await
+}
+
 pub(crate) async fn off_thread<T: Send + 'static>(
     caller: &Caller,
     read: impl FnOnce(&Shared) -> Result<T, Problem> + Send + 'static,
@@ -174,6 +187,9 @@ pub(crate) async fn proof(
     caller: &Caller,
     block: &ExecutedBlock,
 ) -> Result<CheckpointProof, Problem> {
+    if block.is_unprovable {
+        return Err(pruned(&caller.shared));
+    }
     let (shared, proof) = (&caller.shared, block.proof().await);
     let Some(end) = shared.epochs.lock().newer_basis(&proof).cloned() else { return Ok(proof) };
     shared.certification.wait_for(|progress| progress.certified >= end.checkpoint.height).await;
@@ -241,9 +257,12 @@ pub(crate) fn check_held(shared: &Shared, height: Height) -> Result<(), Problem>
 }
 
 fn proven(shared: &Shared, height: Height) -> Result<(CheckpointProof, BlockResults), Problem> {
-    let results = shared.history.results(height).map_err(unreadable)?;
-    let (checkpoint, results) = results.ok_or_else(|| lacks(shared, height))?;
+    let (checkpoint, results) = stored_results(shared, height)?;
     Ok((stored_proof(shared, &checkpoint)?, results))
+}
+
+fn stored_results(shared: &Shared, height: Height) -> Result<(Checkpoint, BlockResults), Problem> {
+    shared.history.results(height).map_err(unreadable)?.ok_or_else(|| lacks(shared, height))
 }
 
 fn stored_proof(shared: &Shared, checkpoint: &Checkpoint) -> Result<CheckpointProof, Problem> {

@@ -88,6 +88,8 @@ impl Chain {
             }
             // The committed chain has passed them.
             Record::Block(_) | Record::Batch(_) | Record::Restore(_) => {}
+            // They have files of their own.
+            Record::Stranded(_) => {}
         }
         if self.log.should_roll() {
             self.roll()?;

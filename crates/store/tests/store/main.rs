@@ -7,4 +7,5 @@ mod folder;
 mod model;
 mod reading;
 mod results;
+mod stranded;
 mod traffic;

@@ -230,7 +230,10 @@ impl Summary {
                 Record::Commit(CommittedBlock { block, .. }) | Record::Restore(block) => {
                     all.root = Some(block)
                 }
-                Record::Abandon { .. } | Record::Evidence(_) | Record::Epoch(_) => {}
+                Record::Abandon { .. }
+                | Record::Evidence(_)
+                | Record::Epoch(_)
+                | Record::Stranded(_) => {}
             }
         }
         let root = all.root.as_ref();

@@ -7,7 +7,8 @@
 //! page of heights, the highest first. Each `page` is verified against the one above, so a liar can only waste time.
 //!
 //! Damage makes gaps too, and `scrub` looks for it. Results whose blocks are held can be had without
-//! peers, by `recompute`. `links` fetches the checkpoints that lead across what nobody holds.
+//! peers, by `recompute`, and so can heights whose blocks are `stranded`.
+//! `links` fetches the checkpoints that lead across what nobody holds.
 
 mod fetcher;
 pub(crate) mod filler;
@@ -15,3 +16,4 @@ mod links;
 mod page;
 pub(crate) mod recompute;
 pub(crate) mod scrub;
+mod stranded;

@@ -18,7 +18,7 @@ use tallyrun_store::{Disk, Heights, Reader};
 use crate::{execution::serial, snapshots::SnapshotStore};
 
 /// It saves what it has, and pauses, once in this time.
-const TURN: Duration = Duration::from_millis(500);
+pub(super) const TURN: Duration = Duration::from_millis(500);
 /// The state of a larger snapshot, with some five million accounts, is not held twice if peers can help.
 const SMALL_SNAPSHOT_BYTES: u64 = 64 << 20;
 
@@ -69,13 +69,17 @@ impl Recompute {
         })
     }
 
+    pub(super) fn state_of(&self, snapshot: Option<&SnapshotFile>) -> Result<State> {
+        Ok(match snapshot {
+            Some(snapshot) => snapshot.load(&self.genesis)?,
+            None => State::genesis(&self.genesis, self.balances.as_deref())?,
+        })
+    }
+
     /// Gives up when `pause` returns false.
     pub(super) fn run(&self, plan: &Plan, mut pause: impl FnMut() -> bool) -> Result<()> {
         tracing::info!(heights = %plan.heights, from = plan.from.0, "computing lost results again");
-        let mut state = match &plan.snapshot {
-            Some(snapshot) => snapshot.load(&self.genesis)?,
-            None => State::genesis(&self.genesis, self.balances.as_deref())?,
-        };
+        let mut state = self.state_of(plan.snapshot.as_deref())?;
         let (mut unconfirmed, mut confirmed) = (VecDeque::<(Checkpoint, _)>::new(), Vec::new());
         let mut turn = Instant::now();
         let is_needed = |(it, _): &(Checkpoint, BlockResults)| plan.heights.contains(it.height);

@@ -1,6 +1,7 @@
 //! The thread that takes a snapshot from peers, when replaying is impossible or far too slow.
 //!
 //! Replaying is preferred, because it leaves no gap in history to fill. It also goes on meanwhile.
+//! An offer's seal may be all that the blocks at hand lack in order to commit, so ordering hears of it first.
 //! A fetched snapshot is saved before anything else hears of it, so that a crash can never leave a
 //! chain that goes on from a state which is not on the disk.
 
@@ -28,6 +29,7 @@ use crate::{
         peer_message::PeerMessage,
         snapshots::{Reply, Request},
     },
+    mailbox::{Input, Mailbox},
     runtime::published::{Reader, Writer},
     setup::config::Config,
     snapshots::store::{Origin, SnapshotStore},
@@ -36,8 +38,8 @@ use crate::{
 
 /// How long to gather offers, and how often to consider asking for them.
 const ROUND: Duration = Duration::from_secs(1);
-/// A peer that holds the next block is given this many rounds to supply it. After a start, or on a
-/// busy line, that takes a while. But the peer may lie, so the wait must end.
+/// The peers are given this many rounds to supply the next block, unless more than f say that they lack it.
+/// After a start, or on a busy line, that takes a while. But they may lie, so the wait must end.
 const ROUNDS_FOR_A_BLOCK: u32 = 10;
 /// An empty disk builds the genesis if no peer has offered a snapshot in so many rounds.
 const ROUNDS_FOR_AN_OFFER: u32 = 3;
@@ -68,6 +70,7 @@ pub(crate) struct Handles {
     pub epochs: Reader<Epochs>,
     pub links: tallyrun_net::Sender,
     pub history: tallyrun_store::Reader,
+    pub ordering: Mailbox,
     pub execution_queue: Arc<ExecutionQueue>,
     pub certification: Arc<Certification>,
     pub snapshot_store: Arc<SnapshotStore>,
@@ -83,7 +86,7 @@ struct Transfer<'a> {
     /// It doubles whenever a download runs out of time, since our own link may be slow, or all sources
     /// busy. A false chunk ends one at once, so liars could otherwise earn hours in seconds.
     patience: Duration,
-    /// In how many rounds, since execution last moved, a peer has said that it holds the next block.
+    /// In how many rounds, since execution last moved, a peer has offered a snapshot.
     rounds_waited: u32,
     /// How many rounds in a row have brought no offer.
     quiet_rounds: u32,
@@ -143,7 +146,7 @@ impl Transfer<'_> {
         let latest = certification.last_executed().unwrap_or(executed);
         let (next, held) = (latest.height + 1, history.committed_heights());
         let starved = stuck && latest == executed && !held.contains(&next);
-        let waited = self.rounds_waited.saturating_add((!suppliers.is_empty()).into());
+        let waited = self.rounds_waited.saturating_add((!offers.is_empty()).into());
         self.rounds_waited = if starved { waited } else { 0 };
         self.quiet_rounds = if offers.is_empty() { self.quiet_rounds.saturating_add(1) } else { 0 };
         let may_replay =
@@ -154,8 +157,20 @@ impl Transfer<'_> {
         }
         // Consensus fetches only what follows the blocks that this validator holds.
         if next > *held.end() && self.rounds_waited <= ROUNDS_FOR_A_BLOCK {
+            if let Some(Choice { seal, .. }) = self.choose(&latest, starved, offers.clone()) {
+                if self.rounds_waited == 1 {
+                    let height = seal.block.height.0;
+                    tracing::info!(
+                        height,
+                        "a peer's seal proves a height that has not committed here"
+                    );
+                }
+                self.shared.ordering.tell(Input::Sealed(seal.block));
+            }
+            let max_faulty = self.shared.epochs.lock().latest().max_faulty();
+            let is_lacking = offers.len() - suppliers.len() > max_faulty;
             offers.retain(|peer, it| {
-                !suppliers.contains(peer) || self.is_far(&latest, it.checkpoint())
+                is_lacking && !suppliers.contains(peer) || self.is_far(&latest, it.checkpoint())
             });
         }
         match asking.then(|| self.choose(&latest, starved, offers)).flatten() {
@@ -216,6 +231,8 @@ impl Transfer<'_> {
         // A node that comes back after long may have chosen this before it heard of the later epochs.
         let epochs = self.shared.epochs.lock().clone();
         anyhow::ensure!(choice.seal.is_genuine(&epochs), "its epoch has ended meanwhile");
+        // Execution will not come to it, and the proofs of earlier heights may lead through it.
+        self.disk.fill_checkpoints(&[checkpoint])?;
         self.shared.snapshot_store.add(path, choice.seal)?;
         let took_ms = started.elapsed().as_millis();
         tracing::info!(height = height.0, took_ms, "fetched a snapshot");

@@ -1,0 +1,157 @@
+//! A true snapshot from a liar costs no history.
+
+use std::{
+    collections::HashMap,
+    fs,
+    sync::{Arc, OnceLock},
+};
+
+use tallyrun_consensus::{Message, Now};
+use tallyrun_node::{Hooks, Interceptor, Outgoing, config::History};
+use tallyrun_protocol::{Block, Digest, Height, ValidatorId, api::Fate};
+use tallyrun_store::Reader;
+
+use crate::{
+    epochs::replace_keys,
+    gaps::{read_chain, start_by_snapshot},
+    network::{Network, eventually},
+    sieve::sieve,
+    snapshots::{frequent, running, snapshot_above},
+};
+
+const DELTA_PERIOD_MS: u64 = 1_000;
+
+/// Keeps its endorsements to itself, and falls silent after its vote for a block that has payments and a delta.
+struct Hoarder {
+    blocks: HashMap<Digest, Block>,
+    last: Arc<OnceLock<Height>>,
+}
+
+impl Hoarder {
+    fn note(&mut self, message: &Message) {
+        if let Message::Proposal(proposal) = message {
+            self.blocks.insert(proposal.block.id(), proposal.block.clone());
+        }
+    }
+
+    fn sends(&mut self, message: &Message) -> bool {
+        let is_silent = self.last.get().is_some();
+        self.note(message);
+        if let Message::Vote(vote) = message
+            && let Some(block) = self.blocks.get(&vote.block)
+            && let Some(parent) = self.blocks.get(&block.parent)
+            && block.work > parent.work
+            && block.time.0 / DELTA_PERIOD_MS > parent.time.0 / DELTA_PERIOD_MS
+        {
+            self.last.get_or_init(|| block.height);
+        }
+        !is_silent && !matches!(message, Message::Endorsement(_))
+    }
+}
+
+impl Interceptor for Hoarder {
+    fn received(&mut self, _: Now, _: ValidatorId, message: &Message) {
+        self.note(message);
+    }
+
+    fn send(&mut self, _: Now, mut outgoing: Vec<Outgoing>) -> Vec<Outgoing> {
+        outgoing.retain(|it| self.sends(&it.message));
+        outgoing
+    }
+
+    fn deadline(&self) -> Option<u64> {
+        None
+    }
+}
+
+fn hiding_up_to(hides_up_to: Height) -> Hooks {
+    Hooks { hides_up_to, ..Hooks::default() }
+}
+
+#[tokio::test]
+async fn a_block_whose_certificate_a_liar_alone_has_outlasts_that_liars_snapshot() {
+    let delta_period_ms = DELTA_PERIOD_MS.try_into().unwrap();
+    let history = History { delta_period_ms, snapshot_min_mib: 0, ..History::default() };
+    let mut network = running(history).await;
+    snapshot_above(&mut network, 3, Height(0)).await;
+    network.stop(3);
+    let last = Arc::new(OnceLock::new());
+    let hoarder = Box::new(Hoarder { blocks: HashMap::new(), last: last.clone() });
+    network.start(3, Hooks { messages: Some(hoarder), ..hiding_up_to(Height(u64::MAX)) });
+    network.start_the_rest().await;
+    network.stop(2);
+    let last = eventually(async || {
+        network.submit(0, "none", network.payment(1, 100_000).bytes()).await.ok();
+        last.get().copied()
+    })
+    .await;
+
+    // Only the liar's offer can take them there.
+    for honest in [0, 1] {
+        network.until(honest, |status| status.executed >= last).await;
+    }
+    network.stop(3);
+    network.start(2, Hooks::default());
+    for honest in [0, 1] {
+        let status = network.until(honest, |status| status.certified > last).await;
+        assert_eq!(status.oldest, Height(1));
+        assert!(!read_chain(&network, honest, last).await.is_empty());
+    }
+}
+
+/// All stop at once, and validator 3 stays away while the others go on. They then hide the heights up to
+/// `hidden` above its last commit, which is returned.
+async fn away_from_peers_that_hide(network: &mut Network, hidden: u64) -> Height {
+    [3, 0, 1, 2].into_iter().for_each(|validator| network.stop(validator));
+    let id = network.layout.genesis.network();
+    let last = *Reader::inspect(&network.config(3).data, id).unwrap().committed_heights().end();
+    for peer in 0..3 {
+        network.config(peer).history = frequent();
+        network.start(peer, hiding_up_to(last + hidden));
+    }
+    for peer in 0..3 {
+        snapshot_above(network, peer, last + 40).await;
+    }
+    // What they have queued for it would lead it from its own blocks to theirs.
+    (0..3).for_each(|peer| network.stop(peer));
+    (0..3).for_each(|peer| network.start(peer, hiding_up_to(last + hidden)));
+    last
+}
+
+#[tokio::test]
+async fn a_stranded_block_that_no_peer_supplies_is_filled_in_from_the_own_disk() {
+    let mut network = Network::running(4).await;
+    let envelope = network.payment(25, 100_000);
+    network.settle(3, &envelope).await;
+    // Without certificates a block commits by its child's QC, so that child is always held.
+    for peer in 0..3 {
+        network.stop(peer);
+        network.start(peer, sieve(|message, _| !matches!(message, Message::Endorsement(_))));
+    }
+    network.until(3, |status| status.executed > status.certified + 4).await;
+    let last = away_from_peers_that_hide(&mut network, 1).await;
+    start_by_snapshot(&mut network, 3, last + 40).await;
+
+    network.until(3, |status| status.oldest == Height(1) && status.health.healthy).await;
+    assert!(read_chain(&network, 3, last + 40).await.contains(&envelope));
+    let stranded = network.config(3).data.join("stranded");
+    eventually(async || (fs::read_dir(&stranded).unwrap().count() == 0).then_some(())).await;
+}
+
+#[tokio::test]
+async fn a_gap_that_stays_takes_neither_the_snapshots_checkpoint_nor_the_receipts_below_it() {
+    let mut network = Network::running(4).await;
+    let envelope = network.payment(25, 100_000);
+    let settled = network.settle(3, &envelope).await.height();
+    let last = away_from_peers_that_hide(&mut network, 1 << 40).await;
+    let (first, _) = start_by_snapshot(&mut network, 3, last + 40).await;
+    let later = replace_keys(&mut network, 1).await;
+    network.until(3, |status| status.certified >= later && status.health.healthy).await;
+
+    let fate = network.get(3, &format!("/v1/envelopes/{}", envelope.id())).await;
+    assert!(matches!(fate, Ok(Fate::Committed(it)) if it.height == settled), "{fate:?}");
+    network.stop(3);
+    let id = network.layout.genesis.network();
+    let history = Reader::inspect(&network.config(3).data, id).unwrap();
+    assert!(matches!(history.checkpoint(Height(first.0 - 1)), Ok(Some(_))));
+}
