@@ -13,10 +13,9 @@ import pytest
 import trustme
 
 from devnet import PATIENCE, TALLYRUN, Devnet, eventually
-from outside import ports
+from pooler import POOL, pooler_of
 from readers import Postgres, ask
 
-POOL = 12
 OWN_SESSIONS = (
     "FROM pg_stat_ssl JOIN pg_stat_activity USING (pid) WHERE datname = current_database() \
     AND application_name = 'tallyrun export'"
@@ -58,26 +57,9 @@ def books(postgres):
 
 
 @pytest.fixture
-def pooled(books, server_files):
-    """The URL of `books` behind a pooler that lends a session for one transaction at a time."""
-    server = urlsplit(books)
-    with ports.claim(1, least=30_000) as port:
-        config = server_files / "pooler.ini"
-        config.write_text(
-            f"[databases]\nbooks = host={server.hostname} port={server.port} "
-            f"dbname={server.path[1:]} user={server.username} password={server.password}\n"
-            f"[pgbouncer]\nlisten_addr = 127.0.0.1\nlisten_port = {port}\nunix_socket_dir =\n"
-            f"auth_type = any\npool_mode = transaction\ndefault_pool_size = {POOL}\n"
-        )
-        user = ["-u", "postgres"] if os.geteuid() == 0 else []
-        program = shutil.which("pgbouncer") or "/usr/sbin/pgbouncer"
-        url = f"postgresql://anybody@127.0.0.1:{port}/books"
-        with subprocess.Popen([program, "-q", *user, config]) as pooler:
-            try:
-                eventually(lambda: subprocess.run(["pg_isready", "-qd", url]).returncode == 0)
-                yield url
-            finally:
-                pooler.kill()
+def pooled(books):
+    with pooler_of(books) as pooler:
+        yield pooler.url
 
 
 def export(network, database, *words, **variables):

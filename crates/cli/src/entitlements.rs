@@ -3,6 +3,8 @@
 //! The files depend only on the arguments and on the ledger's past. So a second run writes the same ones, and
 //! their journals keep `tallyrun submit` from paying again.
 
+mod twins;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     fmt::Write,
@@ -11,11 +13,13 @@ use std::{
     str::FromStr,
 };
 
-use anyhow::{Context, Error, Result, ensure};
+use anyhow::{Context, Error, Result, bail, ensure};
+use clap::builder::NonEmptyStringValueParser;
 use serde_json::json;
-use tallyrun_export::{Database, Debt, Register};
+use tallyrun_export::{Database, Debt, Holder};
 use tallyrun_protocol::{AccountId, AssetId, Digest, Instruction, Timestamp};
 
+use self::twins::Dividend;
 use crate::{
     assets::{self, Assets, Unit},
     dates::SettlementDate,
@@ -33,7 +37,7 @@ use crate::{
 /// Send each file with `tallyrun submit`, and keep the folder: its journals are what prevents a second payment.
 #[derive(clap::Args)]
 #[command(after_help = "Example:
-  tallyrun entitlements ACME --at 2027-03-01 --rate 0.245 --from 900 --out dividend
+  tallyrun entitlements ACME --at 2027-03-01 --rate 0.245 --from 900 --event Q1 --out dividend
   tallyrun entitlements ACME --at 2027-03-01 --rate 1/2 --in ACME --from 900 --out three-for-two
   tallyrun submit dividend/payments.csv --key agent.key")]
 pub(crate) struct Args {
@@ -51,6 +55,13 @@ pub(crate) struct Args {
     /// The account that pays
     #[arg(long, value_name = "ACCOUNT")]
     from: AccountId,
+    /// The issuer's name for it, which tells it from another with the same time and rate. Whoever works out the
+    /// same claims must give the same name
+    #[arg(long, value_name = "NAME", value_parser = NonEmptyStringValueParser::new())]
+    event: Option<String>,
+    /// It has no name, and is the one that was written or paid before. Its payments must not be sent again
+    #[arg(long, conflicts_with = "event")]
+    same: bool,
     /// Where to write the files
     #[arg(long, value_name = "FOLDER")]
     out: PathBuf,
@@ -124,25 +135,44 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<Exit> {
         ensure!(assets.get(asset).is_some(), "no asset has the id {asset}; see `tallyrun assets`");
     }
     let payer = session.account(args.from).await?.state.account;
-    ensure!(payer.is_some(), "there is no account {}", args.from);
+    let payer = payer.with_context(|| format!("there is no account {}", args.from))?.member;
     let record_time = args.at.end();
-    let register = register(&args.postgres.parse()?, held.asset, record_time, &session).await?;
+    let database: Database = args.postgres.parse()?;
+    let export = database.read(&session.client, None, session.timeout).await?;
+    let register = export.register(held.asset, record_time).await?;
     let rate = args
         .rate
         .scaled(paid.decimals(), held.decimals())
         .context("the rate has too many digits")?;
-    let id =
+    let terms =
         Digest::of("distribution", &(held.asset, paid.asset, record_time, rate.paid, rate.per));
+    let id =
+        args.event.as_ref().map_or(terms, |name| Digest::of("named-distribution", &(terms, name)));
     let mut distribution =
         Distribution { rate, paid_in: paid.asset, record_time, id, files: BTreeMap::new() };
 
-    let all_held = register.holdings.iter().map(|&(_, amount)| amount).sum();
+    let all_held = register.holders.iter().map(|holder| holder.amount).sum();
     let due = rate.of(all_held)?;
-    let (own, others): (Vec<_>, Vec<_>) =
-        register.holdings.iter().partition(|(account, _)| *account == args.from);
-    let kept = own.first().map_or(Ok(0), |&(_, amount)| rate.of(amount))?;
+    let (own, others): (Vec<Holder>, Vec<_>) =
+        register.holders.iter().partition(|holder| holder.account == args.from);
+    let kept = own.first().map_or(Ok(0), |holder| rate.of(holder.amount))?;
     let (payments, sum) = distribution.pay(args.from, &others)?;
     let claims = distribution.claim(&register.debts, &session).await?;
+    let has_begun = distribution.has_begun_in(&args.out)?;
+    if args.event.is_none() {
+        let reference = &distribution.reference();
+        let dividend = Dividend { id, reference, from: args.from, payer, folder: &args.out };
+        let twin = dividend.twin(&export, session.memory).await?;
+        if let Some(twin) = twin.filter(|_| claims > 0 && !has_begun && !args.same) {
+            bail!(
+                "a dividend or split with this time and rate {twin}, and this one would share its claims. \
+                 If it is another, give it a name with --event. If it is the same, give --same, and do \
+                 not send its payments again"
+            );
+        }
+    }
+    let part = export.member;
+    export.close().await;
     let paths = distribution.write(&args.out)?;
 
     let rounding = due - sum - kept;
@@ -150,7 +180,7 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<Exit> {
     let mut text = format!(
         "{} accounts held {} at {}, which earns {}\npayments: {payments}, of {} in all\n\
          the paying account's own: {}\nleft over by rounding down: {}\nclaims on open trades: {claims}",
-        register.holdings.len(),
+        register.holders.len(),
         assets.show_wide(held.asset, all_held),
         show_exact_time(record_time),
         show(due),
@@ -158,48 +188,32 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<Exit> {
         show(kept),
         show(rounding),
     );
+    text.extend(part.map(|member| {
+        format!("\nthis is only the part of member {member}, so the files lack what concerns others alone")
+    }));
     text.extend(paths.iter().map(|path| format!("\n  {}", path.display())));
     let [all_held, due, sum, kept, rounding] =
         [all_held, due, sum, kept, rounding].map(|amount| amount.to_string());
     let value = json!({
         "record_time": record_time, "held": all_held, "due": due, "payments": payments, "paid": sum,
-        "kept": kept, "rounding": rounding, "claims": claims, "files": paths,
+        "kept": kept, "rounding": rounding, "claims": claims, "files": paths, "member": part,
     });
     output.print(&value, text);
     Ok(Exit::Done)
 }
 
-async fn register(
-    database: &Database,
-    asset: AssetId,
-    time: Timestamp,
-    session: &Session,
-) -> Result<Register> {
-    let register = database.register(session.genesis.network(), asset, time).await?;
-    let is_behind = || {
-        format!(
-            "the export has not passed {}; run `tallyrun export --once` after that time",
-            show_exact_time(time)
-        )
-    };
-    ensure!(register.height.0 > 0, is_behind());
-    let proof = session.client.proof_of(register.height, session.timeout).await;
-    let last = *proof
-        .context("cannot read the export's last block; run `tallyrun export --once`")?
-        .checkpoint();
-    ensure!(last.id() == register.checkpoint, tallyrun_export::Error::OtherHistory(last.height));
-    ensure!(last.time > time, is_behind());
-    Ok(register)
-}
-
 impl Distribution {
+    fn reference(&self) -> String {
+        format!("ENT-{:.12}", self.id.to_string())
+    }
+
     /// Returns how many payments there are, and their sum.
-    fn pay(&mut self, from: AccountId, holdings: &[(AccountId, u128)]) -> Result<(u64, u128)> {
-        let reference = format!("ENT-{:.12}", self.id.to_string());
+    fn pay(&mut self, from: AccountId, holders: &[Holder]) -> Result<(u64, u128)> {
+        let reference = self.reference();
         let asset = self.paid_in;
         let mut count = 0;
         let mut sum = 0;
-        for &(to, held) in holdings {
+        for &Holder { account: to, amount: held } in holders {
             let amount @ 1.. = self.rate.of(held)? else { continue };
             let file = self.file("payments.csv".into(), "kind,from,to,asset,quantity,reference\n");
             writeln!(file, "transfer,{from},{to},id:{asset},{amount},{reference}")?;
@@ -255,26 +269,38 @@ impl Distribution {
         self.files.entry(name).or_insert_with(|| header.into())
     }
 
-    /// A file that differs may be partly paid, so none is ever replaced.
+    fn files_in(&self, folder: &Path) -> impl Iterator<Item = (PathBuf, &[u8])> {
+        self.files.iter().map(move |(name, text)| (folder.join(name), text.as_bytes()))
+    }
+
+    /// Whether any of its files is there. It fails if one differs.
+    fn has_begun_in(&self, folder: &Path) -> Result<bool> {
+        let present = Vec::from_iter(self.files_in(folder).filter(|(path, _)| path.exists()));
+        present.iter().try_for_each(|(path, bytes)| check_same(path, bytes))?;
+        Ok(!present.is_empty())
+    }
+
     fn write(&self, folder: &Path) -> Result<Vec<PathBuf>> {
         fs::create_dir_all(folder)
             .with_context(|| format!("cannot create {}", folder.display()))?;
-        let all = || self.files.iter().map(|(name, text)| (folder.join(name), text.as_bytes()));
-        let differs = |path: &Path| {
-            format!(
-                "{} is there already, and differs. If it was ever submitted, its rows may be paid, and \
-                 a new file would pay them again. Give another --out only for another dividend or split",
-                path.display()
-            )
-        };
-        for (path, bytes) in all().filter(|(path, _)| path.exists()) {
-            ensure!(files::read(&path)? == bytes, differs(&path));
+        for (path, bytes) in self.files_in(folder) {
+            if !files::create(&path, bytes)? {
+                check_same(&path, bytes)?;
+            }
         }
-        for (path, bytes) in all() {
-            ensure!(files::create(&path, bytes)? || files::read(&path)? == bytes, differs(&path));
-        }
-        Ok(all().map(|(path, _)| path).collect())
+        Ok(self.files_in(folder).map(|(path, _)| path).collect())
     }
+}
+
+/// A file that differs may be partly paid, so none is ever replaced.
+fn check_same(path: &Path, bytes: &[u8]) -> Result<()> {
+    ensure!(
+        files::read(path)? == bytes,
+        "{} is there already, and differs. If it was ever submitted, its rows may be paid, and a new file \
+         would pay them again. Give another --out only for another dividend or split, with its own --event",
+        path.display()
+    );
+    Ok(())
 }
 
 #[cfg(test)]

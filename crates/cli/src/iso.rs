@@ -9,7 +9,7 @@ use clap::Subcommand;
 use serde_json::json;
 use tallyrun_export::Database;
 use tallyrun_iso20022::outgoing::{Outbox, Period, Source};
-use tallyrun_protocol::{AccountId, Timestamp};
+use tallyrun_protocol::{AccountId, Height, Timestamp};
 
 use crate::{
     assets::Assets,
@@ -24,7 +24,13 @@ pub(crate) enum Command {
     /// Write what is new since the last run: statuses (sese.024), confirmations (sese.025), and answers to cancellations (sese.027)
     ///
     /// Each appears once, also if the command is killed or you take files out of the folder.
-    Advices(Target),
+    Advices {
+        /// Go on although the export begins at a snapshot of this height, and cannot tell all that came before
+        #[arg(long, value_name = "HEIGHT")]
+        from_opening: Option<Height>,
+        #[command(flatten)]
+        target: Target,
+    },
     /// Write each account's securities (semt.002) and their postings (semt.017)
     Statements {
         /// Only for this account of the ledger; repeat it for several
@@ -60,7 +66,7 @@ pub(crate) struct Target {
 }
 
 pub(crate) async fn run(command: Command, output: Output) -> Result<Exit> {
-    let (Command::Advices(target) | Command::Statements { target, .. }) = &command;
+    let (Command::Advices { target, .. } | Command::Statements { target, .. }) = &command;
     let session = target.connection.open()?;
     let resolve = async |assets: &Assets| {
         Ok((assets.party(target.member)?, names::read(target.names.as_deref(), assets)?))
@@ -69,7 +75,7 @@ pub(crate) async fn run(command: Command, output: Output) -> Result<Exit> {
     let database: Database = target.postgres.parse()?;
     // First, since the wait for another writer would leave this one's reading behind it.
     let outbox = Outbox::open(&target.out)?;
-    let export = database.read(session.network.network, member).await?;
+    let export = database.read(&session.client, Some(member), session.timeout).await?;
     let source = Source {
         member,
         export: &export,
@@ -78,12 +84,12 @@ pub(crate) async fn run(command: Command, output: Output) -> Result<Exit> {
         timeout: session.timeout,
     };
     let counts = match command {
-        Command::Advices(_) => source.advise(outbox).await?,
+        Command::Advices { from_opening, .. } => source.advise(outbox, from_opening).await?,
         Command::Statements { ref account, from, until, .. } => {
             source.state(account, Period { from, until }, outbox).await?
         }
     };
-    let height = export.height;
+    let height = export.end.height;
     export.close().await;
     let mut tally = Vec::from_iter(counts.iter().map(|(kind, count)| format!("{count} {kind}")));
     tally.extend(tally.is_empty().then(|| "nothing".into()));

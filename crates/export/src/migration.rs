@@ -11,7 +11,7 @@ const OLDEST_FORMAT: i32 = 10;
 /// The SQL that leads from each format to the next, from the oldest on. A new database gets `schema.sql`
 /// and then all of them. `views.sql` is always of the newest format, and is run after any step. A step that was
 /// released never changes.
-pub(crate) const STEPS: &[&str] = &[include_str!("clearing.sql")];
+pub(crate) const STEPS: &[&str] = &[include_str!("clearing.sql"), include_str!("inherited.sql")];
 pub(crate) const FORMAT: i32 = OLDEST_FORMAT + STEPS.len() as i32;
 
 /// Keeps two exporters from both finding the database empty, or old.
@@ -66,7 +66,7 @@ mod tests {
         let digest = Digest::of("export-format", &words).to_string();
         assert_eq!(
             (FORMAT, &digest[..16]),
-            (11, "1d2c24d0f11ec868"),
+            (12, "b018a94ecf9325c8"),
             "add a step, and then pin both anew"
         );
     }

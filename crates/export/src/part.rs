@@ -14,7 +14,7 @@ use tallyrun_protocol::{
 use crate::{
     Error,
     batch::{Kept, Row},
-    database::{Connection, bigint},
+    database::bigint,
 };
 
 const UNANSWERED: &str = "
@@ -42,16 +42,11 @@ pub(crate) struct Part {
 }
 
 impl Part {
-    /// Reads what the database holds at `progress.height`. If another exporter has moved that on
-    /// since this one looked, this one finds out before it writes.
-    pub(crate) async fn load(connection: &mut Connection, member: PartyId) -> Result<Self, Error> {
-        let sql = connection.transaction().await?;
-        let part = Self::read(&sql, member).await?;
-        sql.commit().await?;
-        Ok(part)
-    }
-
-    async fn read(sql: &tokio_postgres::Transaction<'_>, member: PartyId) -> Result<Self, Error> {
+    /// Reads what the database holds at `progress.height`, which the caller has locked.
+    pub(crate) async fn read(
+        sql: &tokio_postgres::Transaction<'_>,
+        member: PartyId,
+    ) -> Result<Self, Error> {
         let accounts = sql.query("SELECT id FROM accounts", &[]).await?;
         let accounts = accounts.iter().map(|row| AccountId(row.get::<_, i64>(0).cast_unsigned()));
         let keys = sql.query("SELECT key FROM keys WHERE party = $1", &[&bigint(member.0)]).await?;

@@ -1,31 +1,44 @@
-//! Queries of an export that all see it at one height.
+//! The one way to read an export. It finds out whose part that is, where it begins and where it ends, and all its
+//! queries see one height.
+
+use std::time::Duration;
 
 use serde::{Deserialize, de::DeserializeOwned};
-use tallyrun_protocol::{Digest, Height, PartyId};
-use tokio_postgres::{Client, error::SqlState};
+use tallyrun_client::Client;
+use tallyrun_protocol::{Digest, Height, PartyId, Timestamp};
+use tokio_postgres::error::SqlState;
 
 use crate::{Database, Error, migration::FORMAT};
 
 /// One read-only transaction. It leaves no setting or statement in the session.
 pub struct Reading {
-    sql: Client,
+    sql: tokio_postgres::Client,
+    /// Whose part it is, unless it is the whole ledger.
+    pub member: Option<PartyId>,
+    /// It has the ledger as this block left it, and nothing of how that came about.
+    pub opening: Bound,
+    /// Its last block, which the network has certified.
+    pub end: Bound,
+}
+
+#[derive(Clone, Copy, Deserialize)]
+pub struct Bound {
     pub height: Height,
-    /// The id of that height's checkpoint.
-    pub checkpoint: Digest,
+    pub time: Timestamp,
 }
 
 #[derive(Deserialize)]
-pub(crate) struct Progress {
+struct Progress {
     format: i32,
     network: Digest,
     member: Option<PartyId>,
-    pub height: Height,
-    pub checkpoint: Digest,
+    height: Height,
+    checkpoint: Digest,
 }
 
 impl Progress {
     /// Fails unless the database has an export of this network, in this release's format.
-    pub(crate) async fn read(sql: &Client, network: Digest) -> Result<Self, Error> {
+    async fn read(sql: &tokio_postgres::Client, network: Digest) -> Result<Self, Error> {
         let progress = match rows::<Self>(sql, "SELECT * FROM progress").await {
             Err(Error::Postgres(error)) if error.code() == Some(&SqlState::UNDEFINED_TABLE) => None,
             rows => rows?.pop(),
@@ -38,18 +51,41 @@ impl Progress {
             later => Err(Error::LaterFormat(later)),
         }
     }
+
+    async fn certified_end(&self, client: &Client, within: Duration) -> Result<Bound, Error> {
+        let proof = client.proof_of(self.height, within).await.map_err(Error::LastBlock)?;
+        if proof.checkpoint().id() != self.checkpoint {
+            return Err(Error::OtherHistory(self.height));
+        }
+        Ok(Bound { height: self.height, time: proof.checkpoint().time })
+    }
 }
 
 impl Database {
-    /// Fails unless it holds this network, and all of it or this member's part.
-    pub async fn read(&self, network: Digest, member: PartyId) -> Result<Reading, Error> {
+    /// Fails unless it holds the client's network, and ends in a block of its chain. For a `member` it must have
+    /// the whole ledger, or that member's part.
+    pub async fn read(
+        &self,
+        client: &Client,
+        member: Option<PartyId>,
+        within: Duration,
+    ) -> Result<Reading, Error> {
         let sql = self.connect().await.map_err(Error::Unreachable)?.into_snapshot().await?;
-        match Progress::read(&sql, network).await? {
-            Progress { member: Some(other), .. } if other != member => {
-                Err(Error::OtherPart(Some(other)))
-            }
-            Progress { height, checkpoint, .. } => Ok(Reading { sql, height, checkpoint }),
+        let progress = Progress::read(&sql, client.committee().network()).await?;
+        if progress.member.zip(member).is_some_and(|(kept, wanted)| kept != wanted) {
+            return Err(Error::OtherPart(progress.member));
         }
+        let query = "
+            SELECT opening_height AS height,
+                   (extract(epoch FROM greatest(opening_time, 'epoch')) * 1000)::bigint AS time
+            FROM progress";
+        let opening = rows(&sql, query).await?.remove(0);
+        let end = match progress.height {
+            // The genesis has no certificate.
+            Height(0) => opening,
+            _ => progress.certified_end(client, within).await?,
+        };
+        Ok(Reading { sql, member: progress.member, opening, end })
     }
 }
 
@@ -65,7 +101,10 @@ impl Reading {
     }
 }
 
-async fn rows<T: DeserializeOwned>(sql: &Client, query: &str) -> Result<Vec<T>, Error> {
+async fn rows<T: DeserializeOwned>(
+    sql: &tokio_postgres::Client,
+    query: &str,
+) -> Result<Vec<T>, Error> {
     let query = format!("SELECT to_json(found)::text FROM ({query}) AS found");
     let rows = sql.query_typed(&query, &[]).await?;
     rows.into_iter()

@@ -2,7 +2,6 @@
 
 use std::{io, path::PathBuf};
 
-use tallyrun_client::ReadError;
 use tallyrun_protocol::{AccountId, Height};
 
 #[derive(Debug, thiserror::Error)]
@@ -15,8 +14,13 @@ pub enum Error {
         "the export is at height {export}, and this folder has been told of height {told}; let the export catch up"
     )]
     Behind { export: Height, told: Height },
-    #[error("cannot find out the time of the export's last block: {0}")]
-    Time(ReadError),
+    #[error(
+        "the export begins at a snapshot of height {opening}, so it cannot tell {}. Export from the genesis \
+         or from an earlier snapshot. To go on without that, and count each trade from what remained of it \
+         then, give `--from-opening {opening}` once",
+        .lacks.join(", nor ")
+    )]
+    BeginsLate { opening: Height, lacks: Vec<String> },
     #[error("{0}")]
     Period(String),
     #[error("account {0} is not one of the member's")]

@@ -4,6 +4,7 @@ mod advices;
 mod cancellations;
 mod confirmations;
 mod directory;
+mod opening;
 mod outbox;
 mod statements;
 mod statuses;
@@ -29,7 +30,7 @@ pub struct Source<'a> {
     pub member: PartyId,
     pub export: &'a Reading,
     pub names: &'a Names,
-    /// For what an export lacks: the time of its last block, and in one member's part the others' balances.
+    /// For the others' balances, which one member's part lacks.
     pub client: &'a Client,
     pub timeout: Duration,
 }

@@ -43,6 +43,7 @@ struct Row {
     references: [Reference; 2],
     /// Absent if the amounts are only what the run has added.
     state: Option<&'static str>,
+    is_of_the_opening: bool,
 }
 
 enum Step<'a> {
@@ -56,8 +57,9 @@ impl Obligations {
     pub(crate) fn opening(listed: &[ListedObligation]) -> Self {
         let mut all = Self::default();
         for &ListedObligation { obligation, low_reference, high_reference, .. } in listed {
-            all.told(obligation, standing(&obligation)).references =
-                [low_reference, high_reference];
+            let row = all.told(obligation, standing(&obligation));
+            row.references = [low_reference, high_reference];
+            row.is_of_the_opening = true;
         }
         all
     }
@@ -193,7 +195,13 @@ fn standing(obligation: &Obligation) -> &'static str {
 
 impl Row {
     fn new(obligation: Obligation) -> Self {
-        Self { obligation, members: [None; 2], references: Default::default(), state: None }
+        Self {
+            obligation,
+            members: [None; 2],
+            references: Default::default(),
+            state: None,
+            is_of_the_opening: false,
+        }
     }
 
     fn add(&mut self, trade: &Booking) {
@@ -203,7 +211,7 @@ impl Row {
     }
 
     fn columns(self) -> Value {
-        let Self { obligation, members, references, state } = self;
+        let Self { obligation, members, references, state, is_of_the_opening } = self;
         json!({
             "id": bytea(obligation.id),
             "state": state.unwrap_or("open"),
@@ -224,6 +232,8 @@ impl Row {
             "low_mark": obligation.low.mark,
             "high_mark": obligation.high.mark,
             "due_since": obligation.due_since.map(|since| Time(since).to_string()),
+            "opening_quantity": is_of_the_opening.then(|| obligation.quantity.to_string()),
+            "opening_cash": is_of_the_opening.then(|| obligation.cash.to_string()),
         })
     }
 }

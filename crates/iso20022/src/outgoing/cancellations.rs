@@ -5,8 +5,10 @@ use std::collections::BTreeSet;
 use serde::Deserialize;
 use tallyrun_protocol::{Height, Reference, Side};
 
-use super::{Outbox, Source, statuses::Status, xml::Message};
+use super::{Outbox, Source, opening::INHERITED_SIDES, statuses::Status, xml::Message};
 use crate::Error;
+
+const SIDE: &str = "id, obligation, height, index, status, trade, member, counterparty, account, reference, side, cash";
 
 #[derive(Deserialize)]
 struct Request {
@@ -53,7 +55,10 @@ impl Source<'_> {
                         side.cash > 0 AS is_against_payment, coalesce(state, status) AS state,
                         coalesce(CASE low_account WHEN account THEN low_mark ELSE high_mark END <> 'none', false) AS is_marked
                  FROM own CROSS JOIN LATERAL (
-                     SELECT * FROM written_dated_instructions
+                     SELECT * FROM (
+                         SELECT {SIDE} FROM written_dated_instructions
+                         UNION ALL
+                         SELECT {SIDE} FROM ({INHERITED_SIDES}) AS inherited) AS sides
                      WHERE (trade, member, counterparty) = (own.trade, {0}, own.counterparty)
                        AND (height, index) < (own.height, own.index)
                      ORDER BY height DESC, index DESC LIMIT 1) AS side

@@ -26,12 +26,6 @@ pub struct Period {
 }
 
 #[derive(Deserialize)]
-struct Opening {
-    height: Height,
-    time: Timestamp,
-}
-
-#[derive(Deserialize)]
 struct Account {
     id: AccountId,
 }
@@ -79,7 +73,7 @@ impl Source<'_> {
         period: Period,
         mut outbox: Outbox,
     ) -> Result<BTreeMap<&'static str, usize>, Error> {
-        let (from, until) = self.bounds(period).await?;
+        let (from, until) = self.bounds(period)?;
         let directory = &Directory::load(self).await?;
         let query = format!("SELECT id FROM accounts WHERE member = {} ORDER BY id", self.member);
         let own = self.export.rows::<Account>(&query).await?;
@@ -104,18 +98,11 @@ impl Source<'_> {
     }
 
     /// A statement of a time that the export has not reached, or that is before its opening, would be false.
-    async fn bounds(&self, period: Period) -> Result<(Timestamp, Timestamp), Error> {
-        if self.export.height == Height(0) {
+    fn bounds(&self, period: Period) -> Result<(Timestamp, Timestamp), Error> {
+        if self.export.end.height == Height(0) {
             return Err(Error::Period("the export has no block yet".into()));
         }
-        let proof =
-            self.client.proof_of(self.export.height, self.timeout).await.map_err(Error::Time)?;
-        if proof.checkpoint().id() != self.export.checkpoint {
-            return Err(tallyrun_export::Error::OtherHistory(self.export.height).into());
-        }
-        let reached = proof.checkpoint().time;
-        let query = "SELECT opening_height AS height, (extract(epoch FROM greatest(opening_time, 'epoch')) * 1000)::bigint AS time FROM progress";
-        let opening = self.export.rows::<Opening>(query).await?.remove(0);
+        let (opening, reached) = (self.export.opening, self.export.end.time);
         let earliest = opening.time + 1;
         let until = period.until.unwrap_or(reached);
         let from =

@@ -5,10 +5,10 @@ use std::collections::{BTreeSet, HashMap};
 use futures::{StreamExt, stream};
 use serde::Deserialize;
 use tallyrun_protocol::{
-    Account, AccountId, AssetId, Digest, Mark, PartyId, Reference, Side, Timestamp, TradeId,
+    Account, AccountId, AssetId, Digest, Height, Mark, PartyId, Reference, Side, Timestamp, TradeId,
 };
 
-use super::Source;
+use super::{Source, opening};
 use crate::Error;
 
 /// An instruction that was refused may have an id too large for its column, which is then NULL.
@@ -40,6 +40,7 @@ pub(super) struct Trade {
 pub(super) struct Owed {
     pub id: Digest,
     pub state: String,
+    is_net: bool,
     pub own_mark: Mark,
     pub other_mark: Mark,
     /// As the view `obligations` has them.
@@ -53,22 +54,42 @@ pub(super) struct Owed {
     second_cash: i128,
 }
 
+impl Trade {
+    /// The ids under which an earlier advice may be recorded, the best first. That of a trade's own obligation is
+    /// the only one that a snapshot has.
+    pub(super) fn ids(&self) -> impl Iterator<Item = String> {
+        let own = self.owed.as_ref().filter(|owed| !owed.is_net);
+        own.map(|owed| format!(r"\x{}", owed.id)).into_iter().chain(self.id.clone())
+    }
+}
+
 impl Source<'_> {
     /// The member's own that meet a condition on `side`, oldest first.
     pub(super) async fn own_trades(&self, condition: &str) -> Result<Vec<Trade>, Error> {
+        self.own_among("dated_instructions", condition).await
+    }
+
+    /// Those that had matched before the export's opening, and had not ended before this height.
+    pub(super) async fn inherited_trades(&self, height: Height) -> Result<Vec<Trade>, Error> {
+        let sides = format!("({})", opening::INHERITED_SIDES);
+        self.own_among(&sides, &opening::unfinished_at(height)).await
+    }
+
+    async fn own_among(&self, sides: &str, condition: &str) -> Result<Vec<Trade>, Error> {
         let query = format!(
             "SELECT {TERMS}, CASE WHEN owed.id IS NOT NULL THEN json_build_object(
-                 'id', encode(owed.id, 'hex'), 'state', state, 'reason', reason, 'short_account', short_account,
+                 'id', encode(owed.id, 'hex'), 'state', state, 'is_net', owed.trade IS NULL,
+                 'reason', reason, 'short_account', short_account,
                  'own_mark', CASE sign WHEN 1 THEN low_mark ELSE high_mark END,
                  'other_mark', CASE sign WHEN 1 THEN high_mark ELSE low_mark END,
                  'second_account', CASE first WHEN 1 THEN high_account ELSE low_account END,
                  'second_quantity', -first * owed.quantity, 'second_cash', first * owed.cash) END AS owed
-             FROM dated_instructions AS side
+             FROM {sides} AS side
              LEFT JOIN LATERAL (SELECT * FROM obligations WHERE id = side.obligation LIMIT 1) AS owed ON true,
              LATERAL (SELECT CASE low_account WHEN side.account THEN 1 ELSE -1 END) AS own (sign),
              LATERAL (SELECT CASE low_account WHEN coalesce(short_account, side.account) THEN 1 ELSE -1 END) AS blamed (first)
              WHERE side.member = {} AND side.height IS NOT NULL AND {condition}
-             ORDER BY side.height, side.index",
+             ORDER BY side.height, side.index, side.reference",
             self.member
         );
         Ok(self.export.rows(&query).await?)
@@ -99,7 +120,7 @@ impl Source<'_> {
             trades.iter().filter_map(|trade| trade.owed.as_ref()).filter(|owed| is_due(owed));
         let accounts: HashMap<AccountId, Account> =
             stream::iter(BTreeSet::from_iter(fails.map(|owed| owed.second_account)))
-                .map(|id| self.client.account_from(id, self.export.height, self.timeout))
+                .map(|id| self.client.account_from(id, self.export.end.height, self.timeout))
                 .buffer_unordered(64)
                 .take_until(tokio::time::sleep(self.timeout))
                 .filter_map(async |read| {

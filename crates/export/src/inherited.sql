@@ -1,0 +1,36 @@
+-- The step from format 11 to 12.
+
+-- What remained of an obligation in the snapshot that the export began with. Both are NULL for a later one.
+ALTER TABLE written_obligations ADD opening_quantity numeric, ADD opening_cash numeric;
+CREATE INDEX ON written_obligations (trade) WHERE opening_quantity IS NOT NULL;
+
+-- An earlier export did not note that. It is what remains now, with what has settled since, and less the
+-- trades that came later.
+WITH later AS (
+    SELECT id, count(*) AS trades, sum(sign * quantity) AS quantity, sum(sign * cash) AS cash FROM (
+        SELECT id, CASE from_account WHEN low_account THEN 1 ELSE -1 END AS sign, booked.quantity, booked.cash
+        FROM written_obligations AS owed JOIN written_transactions AS booked
+          ON (least(from_account, to_account), greatest(from_account, to_account),
+              booked.asset, booked.currency, booked.settle_at)
+           = (low_account, high_account, owed.asset, owed.currency, owed.settle_at)
+        WHERE owed.trade IS NULL AND kind = 'book' AND outcome = 'matched'
+          AND height <= (SELECT height FROM progress)
+    UNION ALL
+        SELECT owed.id, CASE account WHEN low_account THEN 1 ELSE -1 END, sale.quantity, sale.cash
+        FROM written_obligations AS owed JOIN written_dated_instructions AS sale ON obligation = owed.id
+        WHERE side = 'deliver') AS each
+    GROUP BY id),
+settled AS (
+    SELECT id, sum(gain) FILTER (WHERE is_quantity) AS quantity, sum(gain) FILTER (WHERE NOT is_quantity) AS cash
+    FROM (
+        -- What `low` gained, whether the export has its posting, that of `high`, or both.
+        SELECT DISTINCT id, height, index, leg.asset = owed.asset AS is_quantity,
+               CASE account WHEN low_account THEN amount ELSE -amount END AS gain
+        FROM written_obligations AS owed JOIN leg_postings AS leg ON obligation = id) AS each
+    GROUP BY id)
+UPDATE written_obligations AS owed
+SET opening_quantity = owed.quantity - coalesce(settled.quantity, 0) - coalesce(later.quantity, 0),
+    opening_cash = owed.cash + coalesce(settled.cash, 0) - coalesce(later.cash, 0)
+FROM written_obligations AS same LEFT JOIN later USING (id) LEFT JOIN settled USING (id)
+WHERE same.id = owed.id AND owed.trades > coalesce(later.trades, 0)
+  AND (SELECT opening_height > 0 FROM progress);

@@ -1,0 +1,58 @@
+//! Where an export stands, and how a run of blocks moves it on.
+//!
+//! Behind a pooler, any two transactions may run on different servers, and the second may lack what the first
+//! saw or committed. So a place is only what an exporter expects, and the transaction that builds on it checks it.
+
+use tallyrun_protocol::{Checkpoint, Digest, Height, PartyId};
+use tokio_postgres::Transaction;
+
+use crate::{Error, Export, database::bigint, migration::FORMAT};
+
+#[derive(Clone, Copy)]
+pub(crate) struct Place {
+    member: Option<PartyId>,
+    pub height: Height,
+    /// The id of that height's checkpoint.
+    checkpoint: Digest,
+}
+
+impl Place {
+    /// Fails unless the database is of this export. No run is written until the transaction ends.
+    pub(crate) async fn lock(sql: &Transaction<'_>, export: &Export<'_>) -> Result<Self, Error> {
+        let row = sql.query_one("SELECT * FROM progress FOR UPDATE", &[]).await?;
+        if row.try_get::<_, &str>("network")? != export.genesis.network().to_string() {
+            return Err(Error::OtherNetwork);
+        }
+        let member = row.try_get::<_, Option<i64>>("member")?.map(|id| PartyId(id.cast_unsigned()));
+        if member != export.member {
+            return Err(Error::OtherPart(member));
+        }
+        let height = Height(row.try_get::<_, i64>("height")?.cast_unsigned());
+        let checkpoint = row.try_get::<_, &str>("checkpoint")?.parse();
+        Ok(Self {
+            member,
+            height,
+            checkpoint: checkpoint.map_err(|_| Error::OtherHistory(height))?,
+        })
+    }
+
+    pub(crate) fn followed_by(self, next: &Checkpoint) -> Result<Self, Error> {
+        if next.previous != self.checkpoint {
+            return Err(Error::OtherHistory(self.height));
+        }
+        Ok(Self { height: next.height, checkpoint: next.id(), ..self })
+    }
+
+    /// It waits for any other writer, and then sees whether that one committed, or has migrated the database.
+    pub(crate) async fn advance(self, sql: &Transaction<'_>, to: Self) -> Result<(), Error> {
+        let advance = "
+            UPDATE progress SET height = $1, checkpoint = $2
+            WHERE (height, checkpoint, format) = ($3, $4, $5) AND member IS NOT DISTINCT FROM $6";
+        let [to, from] = [to, self].map(|it| (bigint(it.height.0), it.checkpoint.to_string()));
+        let member = self.member.map(|member| bigint(member.0));
+        match sql.execute(advance, &[&to.0, &to.1, &from.0, &from.1, &FORMAT, &member]).await? {
+            0 => Err(Error::Moved),
+            _ => Ok(()),
+        }
+    }
+}

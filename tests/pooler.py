@@ -1,0 +1,53 @@
+"""PgBouncer, lending a session for one transaction at a time."""
+
+import contextlib
+import os
+import shutil
+import subprocess
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+from urllib.parse import urlsplit
+
+from devnet import eventually
+from outside import ports
+from readers import ask
+
+POOL = 12
+
+
+class Pooler:
+    def __init__(self, folder: Path, port: int) -> None:
+        self.config, self._port = folder / "pooler.ini", port
+        self.url = f"postgresql://anybody@127.0.0.1:{port}/books"
+
+    def configure(self, database: str) -> None:
+        server = urlsplit(database)
+        self.config.write_text(
+            f"[databases]\nbooks = host={server.hostname} port={server.port} "
+            f"dbname={server.path[1:]} user={server.username} password={server.password}\n"
+            f"[pgbouncer]\nlisten_addr = 127.0.0.1\nlisten_port = {self._port}\nunix_socket_dir =\n"
+            f"auth_type = any\npool_mode = transaction\ndefault_pool_size = {POOL}\n"
+            "admin_users = anybody\n"
+        )
+
+    def fail_over_to(self, database: str) -> None:
+        """Clients stay connected. Their transactions that have begun end where they are."""
+        self.configure(database)
+        ask(self.url.replace("/books", "/pgbouncer"), "RELOAD")
+
+
+@contextlib.contextmanager
+def pooler_of(database: str) -> Iterator[Pooler]:
+    with ports.claim(1, least=30_000) as port, tempfile.TemporaryDirectory() as folder:
+        Path(folder).chmod(0o755)
+        pooler = Pooler(Path(folder), port)
+        pooler.configure(database)
+        user = ["-u", "postgres"] if os.geteuid() == 0 else []
+        program = shutil.which("pgbouncer") or "/usr/sbin/pgbouncer"
+        with subprocess.Popen([program, "-q", *user, pooler.config]) as process:
+            try:
+                eventually(lambda: subprocess.call(["pg_isready", "-qd", pooler.url]) == 0)
+                yield pooler
+            finally:
+                process.kill()

@@ -1,0 +1,91 @@
+"""Two dividends with one record time and rate never share a claim, and none pays a claim twice."""
+
+import contextlib
+import csv
+
+import pytest
+
+import tallyrun as t
+from desk import ISSUER, VENUE, open_desk
+from devnet import eventually
+from readers import Postgres
+from tallyrun._codec import U64, encode
+from tallyrun._hashing import digest
+
+
+class Company:
+    """Member 3 has all its 1,000 shares, and owes them to member 2."""
+
+    def __init__(self, desk, postgres):
+        self.desk, self.postgres, self.books = desk, postgres, postgres.create()
+        [self.share] = desk.send([t.CreateAsset(ISSUER, "ACME", 0)], ISSUER)[0].result.created
+        self.buyer, self.seller = desk.empty_accounts(2, 3)
+        desk.send([t.Issue(self.seller, self.share, 1_000)], ISSUER)
+        self.sale = t.Book(self.seller, self.buyer, self.share, 1_000, t.CASH, 1, desk.date)
+        self.time = desk.send([self.sale], VENUE)[0].proof.checkpoint.time
+        eventually(lambda: desk.client.account(0).proof.checkpoint.time > self.time)
+        desk.run(f"export --once --postgres {self.books}")
+
+    def dividend(self, payer, folder, books=None):
+        terms = f"ACME --at {self.time} --rate 1 --from {payer}"
+        return f"entitlements {terms} --out {folder} --postgres {books or self.books}"
+
+    def pay(self, folder):
+        for file in "payments", "claims-2", "claims-3":
+            self.desk.run(f"submit {folder}/{file}.csv")
+        [claim] = eventually(lambda: self.desk.owed(due=True))
+        self.desk.send([t.Settle((t.Leg(claim.id, 0),))], VENUE)
+
+    def cash(self):
+        return [self.desk.holdings(it).get(t.CASH, 0) for it in (self.buyer, self.seller)]
+
+    def claims(self, folder):
+        with open(self.desk.network.folder / folder / "claims-2.csv") as file:
+            return list(csv.DictReader(file))
+
+    def change_machines(self):
+        for file in (self.desk.network.folder / "tallyrun").iterdir():
+            file.unlink()
+
+
+@pytest.fixture
+def company(tmp_path):
+    with open_desk(tmp_path, "--no-settler") as desk, contextlib.closing(Postgres()) as postgres:
+        yield Company(desk, postgres)
+
+
+def test_a_second_dividend_needs_a_name_and_then_has_its_own_claims(company):
+    desk = company.desk
+    desk.run(company.dividend(101, "ordinary"))
+    for payer in 101, 104:
+        assert "--event" in desk.complaint(company.dividend(payer, "special"))
+    assert not (desk.network.folder / "special").exists()
+    company.pay("ordinary")
+
+    desk.run(f"export --once --postgres {company.books}")
+    for payer in 101, 104:
+        company.change_machines()
+        assert "paid from account 101" in desk.complaint(company.dividend(payer, "special"))
+    desk.run(f"{company.dividend(101, 'special')} --event SPECIAL")
+    company.pay("special")
+    assert company.cash() == [2_000_00, 0]
+
+
+def test_claims_without_a_name_keep_their_ids_and_are_paid_once(company):
+    desk = company.desk
+    desk.run(company.dividend(101, "first"))
+    company.pay("first")
+    terms = b"".join(encode(it, U64) for it in (company.share, t.CASH, company.time, 100, 1))
+    as_in_0_4_0 = digest("claim", digest("distribution", terms) + company.sale.net)
+    assert company.claims("first")[0]["reference"] == f"CLAIM-{as_in_0_4_0.hex()[:24]}"
+
+    own = company.postgres.create()
+    desk.run(f"export --once --member 2 --postgres {own}")
+    desk.run(f"export --once --postgres {company.books}")
+    desk.run(company.dividend(101, "first"))
+    desk.run(company.dividend(101, "checked", own))
+    desk.run(f"{company.dividend(101, 'again')} --same")
+    assert company.claims("checked") == company.claims("again") == company.claims("first")
+    for member in 2, 3:
+        desk.run(f"submit again/claims-{member}.csv", [3])
+    assert (company.cash(), desk.owed(due=True)) == ([1_000_00, 0], [])
