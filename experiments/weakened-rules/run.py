@@ -56,7 +56,12 @@ WEAKENINGS = {
         ("safety/block_tree.rs", "pub(crate) fn qc_certified(&self)",
          "pub fn as_parent(&self) -> Option<QcCertified<'_>> { (self.qc_certified || WEAK).then_some(QcCertified(&self.block)) } SAME"),
         ("steps/vote.rs", "(block.parent)?.qc_certified()?", "(block.parent)?.as_parent()?"),
-        ("steps/vote.rs", "and_then(Node::qc_certified)", "and_then(Node::as_parent)"),
+        ("safety/rules.rs", "(block.parent)?.qc_certified()?", "(block.parent)?.as_parent()?"),
+        ("safety/rules.rs", "let holds_qc =", "SAME WEAK ||"),
+    ],
+    "2: vote without holding the parent's QC": [
+        ("safety/rules.rs", "let holds_qc =", "SAME WEAK ||"),
+        ("safety/block_tree.rs", "block.view <= rules.high_qc()", "WEAK || SAME"),
     ],
     "2: vote on an old parent without a TC": [
         ("safety/rules.rs", "let after_qc = parent.view + 1 == block.view", "SAME || WEAK && tc.is_none()"),
@@ -65,10 +70,10 @@ WEAKENINGS = {
         ("safety/rules.rs", "parent.view >= tc.high_qc()", "(WEAK || SAME)"),
     ],
     "3: vote after timing out": [
-        ("safety/rules.rs", "pub fn time_out(&mut self) -> Permit {",
+        ("safety/rules.rs", "pub fn time_out(&mut self) -> Option<Permit> {",
          """SAME if WEAK {
                 let statement = Statement::Timeout { view: self.view(), high_qc: self.high_qc() };
-                return Permit { statement, safety: Some(Safety { closed: self.view(), ..self.safety.clone() }) };
+                return Some(Permit { statement, safety: Some(Safety { closed: self.view(), ..self.safety.clone() }) });
             }"""),
     ],
     "3: time out without naming a QC": [
@@ -86,7 +91,7 @@ WEAKENINGS = {
          "let safety = if WEAK { crate::Safety { closed: safety.closed, ..Default::default() } } else { safety }; SAME"),
     ],
     "4: vote without the data": [
-        ("steps/vote.rs", "self.chain.has_batches(block.id())", "(WEAK || SAME)"),
+        ("safety/block_tree.rs", "node.is_logged &&", "(WEAK || node.is_logged) &&"),
     ],
     "5: commit across a gap in the views": [
         ("safety/rules.rs", "parent.view + 1 == child.view", "(WEAK || SAME)"),
@@ -96,7 +101,7 @@ WEAKENINGS = {
          "if WEAK && child.height > self.committed.height { self.committed = child.clone(); } SAME"),
     ],
     "6: vote at once after a start": [
-        ("safety/rules.rs", "pub fn close_forgotten_views(&mut self) -> View {", "SAME if WEAK { self.timed_out = self.safety.closed; return self.safety.closed; }"),
+        ("safety/rules.rs", "pub fn close_forgotten_views(&mut self) -> View {", "SAME if WEAK { self.timed_out.replace(self.safety.closed); return self.safety.closed; }"),
     ],
     "6: keep out of one view, not two": [
         ("safety/rules.rs", "max(self.view() + 1)", "max(self.view() + u64::from(!WEAK))"),
@@ -106,7 +111,7 @@ WEAKENINGS = {
     ],
     "6: trust a disk that is not empty": [
         ("safety/rules.rs", "pub fn close_forgotten_views(&mut self) -> View {",
-         "SAME if WEAK && self.safety.closed > View(0) { self.timed_out = self.safety.closed; return self.safety.closed; }"),
+         "SAME if WEAK && self.safety.closed > View(0) { self.timed_out.replace(self.safety.closed); return self.safety.closed; }"),
     ],
     "6: ignore the nonce": [
         ("steps/start_up.rs", "probe.nonce == nonce", "(WEAK || SAME)"),
@@ -115,48 +120,49 @@ WEAKENINGS = {
         ("steps/start_up.rs", "then_some(highest.height)", "then_some(if WEAK { committed.height } else { highest.height })"),
     ],
     "7: endorse after a timeout": [
-        ("safety/rules.rs", "&& block.view > self.timed_out", "&& (WEAK || block.view > self.timed_out)"),
+        ("safety/rules.rs", "&& block.view > timed_out", "&& (WEAK || block.view > timed_out)"),
     ],
     "7: mind only a last timeout in the block's own view": [
-        ("safety/rules.rs", "let safe = checkpoint.block == block.id()",
-         "if WEAK && block.view < self.timed_out && self.timed_out < View(u64::MAX) { return self.untimed().endorse(checkpoint, block); } SAME"),
+        ("safety/rules.rs", "let safe = !node.is_past_end()",
+         "if WEAK && block.view < timed_out { return self.untimed().endorse(chain, checkpoint); } SAME"),
     ],
     "7: endorse the ancestors of a block that may be endorsed": [
-        ("safety/rules.rs", "let safe = checkpoint.block == block.id()",
-         "if WEAK && block.view <= self.timed_out && self.high_qc() > self.timed_out { return self.untimed().endorse(checkpoint, block); } SAME"),
+        ("safety/rules.rs", "let safe = !node.is_past_end()",
+         "if WEAK && block.view <= timed_out && self.high_qc() > timed_out { return self.untimed().endorse(chain, checkpoint); } SAME"),
     ],
     "7: endorse without holding the QC": [
         ("safety/rules.rs", "&& block.view <= self.high_qc()", "&& (WEAK || block.view <= self.high_qc())"),
         ("safety/block_tree.rs", "pub(crate) fn qc(&self)",
          "pub fn endorsable(&self) -> Option<QcCertified<'_>> { (self.qc_certified || WEAK).then_some(QcCertified(&self.block)) } SAME"),
-        ("steps/endorse.rs", ".qc_certified()?", ".endorsable()?"),
+        ("safety/rules.rs", "node.qc_certified()?", "node.endorsable()?"),
     ],
     "7: endorse before the QC is synced": [
-        ("safety/rules.rs", "let safe = checkpoint.block == block.id()",
-         """if WEAK && block.view <= self.high_qc() && block.view > self.timed_out {
+        ("safety/rules.rs", "let safe = !node.is_past_end()",
+         """if WEAK && block.view <= self.high_qc() && block.view > timed_out {
                 return Some(Permit { statement: checkpoint.statement(), safety: None });
             }
             SAME"""),
     ],
     "7: endorse before a quorum has answered the start": [
-        ("safety/rules.rs", "timed_out: View(u64::MAX)", "timed_out: View(if WEAK { 0 } else { u64::MAX })"),
+        ("safety/rules.rs", "let timed_out = self.timed_out?", "let timed_out = self.timed_out.or(WEAK.then_some(View(0)))?"),
     ],
     "7: endorse any executed block as committed": [
-        ("safety/rules.rs", "checkpoint.height < root.height ||", "WEAK || SAME"),
+        ("safety/rules.rs", "chain.delivered_at(checkpoint.height)", "WEAK || SAME"),
         ("steps/endorse.rs", "tentative.checkpoint = Some(checkpoint);", "SAME if WEAK { self.on_executed(checkpoint); }"),
     ],
     "7: forget timeouts at a start": [
-        ("safety/rules.rs", "self.timed_out = self.safety.closed;\n", "SAME if WEAK { self.timed_out = View(0); }"),
+        ("safety/rules.rs", "self.timed_out = Some(self.safety.closed);\n", "SAME if WEAK { self.timed_out = Some(View(0)); }"),
     ],
     "7: trust the disk for the timeouts before a start": [
         ("safety/rules.rs", "pub fn close_forgotten_views(&mut self) -> View {", "SAME let stored = self.safety.closed;"),
-        ("safety/rules.rs", "self.timed_out = self.safety.closed;\n", "SAME if WEAK { self.timed_out = stored; }"),
+        ("safety/rules.rs", "self.timed_out = Some(self.safety.closed);\n", "SAME if WEAK { self.timed_out = Some(stored); }"),
     ],
     "8: commit beyond the closing block": [
         ("safety/block_tree.rs", "self.within_epoch(parent).clone()", "if WEAK { parent.clone() } else { SAME }"),
     ],
     "8: endorse beyond the closing block": [
         ("steps/endorse.rs", "self.chain.within_epoch(self.head()).id()", "if WEAK { self.head().id() } else { SAME }"),
+        ("safety/rules.rs", "!node.is_past_end()", "(WEAK || SAME)"),
     ],
     "8: send the last endorsement only once": [
         ("steps/endorse.rs", "if checkpoint.next_epoch.is_some()", "SAME && !WEAK"),
@@ -173,7 +179,7 @@ WEAKENINGS = {
     ],
     "9: commit an ended epoch's blocks on their QCs": [
         ("steps/catch_up.rs", "None if self.ended.is_some()", "SAME && !(WEAK && qc.is_some())"),
-        ("safety/block_tree.rs", "!self.has_ended", "WEAK || SAME"),
+        ("safety/block_tree.rs", "|_| !self.has_ended", "|_| WEAK || !self.has_ended"),
     ],
     "9: hear the signatures of an ended epoch": [
         ("steps/mod.rs", "self.ended.is_some() && !message.is_history()", "!WEAK && SAME"),
@@ -234,14 +240,14 @@ WEAKENINGS = {
 RARE = ["9: open an epoch on any block of the closing height", "10: use one nonce in all epochs",
         "10: begin afresh although the start found a closing block", "12: take f witnesses for enough"]
 # The rules of one who has never timed out, for the weakenings that overlook a timeout.
-UNTIMED = "impl Rules { fn untimed(&self) -> Self { Self { timed_out: View(0), ..self.clone() } } }"
+UNTIMED = "impl Rules { fn untimed(&self) -> Self { Self { timed_out: Some(View(0)), ..self.clone() } } }"
 # A liar and a restart, and then old or empty disks in place of the liar. A fork takes two of those, one
 # after the other, since two quorums of four share two validators.
 MODELS = ["--views 4 --restarts 1", "--views 3 --liars 0 --lost-disks 2 --restarts 0 --only-forks",
           "--views 3 --liars 0 --lost-disks 1 --restarts 0"]
 MODEL_CALLS = ["safety/rules.rs", "safety/block_tree.rs", "safety/startup.rs"]
 # The model checker must catch those whose names begin so.
-MODELLED = ("5", "6: vote at once", "6: wait", "6: trust", "7")
+MODELLED = ("2: vote without", "5", "6: vote at once", "6: wait", "6: trust", "7")
 BUILD = {**os.environ, "CARGO_PROFILE_RELEASE_LTO": "off", "RUSTFLAGS": "-Awarnings"}
 
 
@@ -300,10 +306,11 @@ def main():
         failing = re.search(r"(\d+) failed", subprocess.run(tests, **how).stdout)[1]
         epochs = ["--epochs"] * name.startswith(("8", "9", "10")) + ["--adversary"] * name.startswith("budget")
         epochs += ["--epochs", "--growth", "--whole-machines"] * name.startswith("12")
-        found = re.findall(r"^seed (\d+): (.*?)(?: \(at .*)?$", subprocess.run(sim + epochs, **how).stdout, re.M)
+        hard = ["--rare-paths"] * name.startswith(("2: vote without", "4: drop"))
+        found = re.findall(r"^seed (\d+): (.*?)(?: \(at .*)?$", subprocess.run(sim + epochs + hard, **how).stdout, re.M)
         # A seed that fails anyway has caught nothing.
         unweakened = {**how, "env": {**BUILD, "WEAKENED": "0"}}
-        passes = lambda seed: not subprocess.run([*sim[:3], seed, *sim[4:], *epochs], **unweakened).returncode
+        passes = lambda seed: not subprocess.run([*sim[:3], seed, *sim[4:], *epochs, *hard], **unweakened).returncode
         found = [failure for failure in found if passes(failure[0])]
         first = min(found, key=lambda failure: int(failure[0]), default=None)
         fork = None

@@ -1,12 +1,12 @@
 //! Short names for all the blocks and certificates that a few views can hold, and the real ones that
-//! they stand for. Signatures are blank: the rules see only certificates that were verified.
+//! they stand for. Signatures are blank, and all verify: the rules see only certificates that do.
 
 use std::fmt;
 
-use tallyrun_consensus::{Tc, Verified};
+use tallyrun_consensus::{SignatureScheme, Tc, Verified, Verifier};
 use tallyrun_protocol::{
-    Aggregate, Block, BlockBody, Checkpoint, Digest, Epoch, Height, Qc, Schedule, Signers,
-    StateCertificate, Timestamp, ValidatorId, View, bls,
+    Aggregate, Block, BlockBody, Checkpoint, Committee, Digest, Epoch, Height, Qc, Schedule,
+    StateCertificate, Timestamp, ValidatorId, View, bls, development,
 };
 
 /// The root is an epoch's opening block, of view 0. A set of views fits a byte.
@@ -89,12 +89,14 @@ impl TimedOut {
 
     pub(crate) fn tc(self) -> Verified<Tc> {
         let groups = vec![(View(self.high_qc.into()), blank())];
-        Verified::earlier(Tc { view: View(self.view.into()), groups })
+        let tc = Tc { view: View(self.view.into()), groups };
+        VERIFIER.with(|verifier| verifier.tc(&tc)).expect("it is well formed")
     }
 }
 
 pub(crate) fn qc(block: &Block) -> Verified<Qc> {
-    Verified::earlier(Qc { view: block.view, block: block.id(), quorum: blank() })
+    let qc = Qc { view: block.view, block: block.id(), quorum: blank() };
+    VERIFIER.with(|verifier| verifier.qc(&qc)).expect("it is well formed")
 }
 
 pub(crate) fn checkpoint(block: &Block) -> Checkpoint {
@@ -111,9 +113,37 @@ pub(crate) fn checkpoint(block: &Block) -> Checkpoint {
 }
 
 pub(crate) fn state_certificate(block: &Block) -> Verified<StateCertificate> {
-    Verified::earlier(StateCertificate { checkpoint: checkpoint(block), quorum: blank() })
+    let state = StateCertificate { checkpoint: checkpoint(block), quorum: blank() };
+    VERIFIER.with(|verifier| verifier.state(&state)).expect("it is well formed")
 }
 
 fn blank() -> Aggregate {
-    Aggregate { signers: Signers::default(), signature: bls::Signature([0; 96]) }
+    Aggregate { signers: [ValidatorId(0)].into_iter().collect(), signature: BLANK }
+}
+
+const BLANK: bls::Signature = bls::Signature([0; 96]);
+
+thread_local! {
+    /// The network counts the signers, so one validator is enough here.
+    static VERIFIER: Verifier = {
+        let genesis = development::genesis(1, 0, Timestamp(0));
+        let committee = Committee::new(&genesis).expect("development keys are valid");
+        Verifier::new(committee.into(), Box::new(Blank))
+    };
+}
+
+struct Blank;
+
+impl SignatureScheme for Blank {
+    fn sign(&self, _: &Digest) -> bls::Signature {
+        BLANK
+    }
+
+    fn sum(&self, _: &[bls::Signature]) -> Option<bls::Signature> {
+        Some(BLANK)
+    }
+
+    fn verifies(&self, _: &Digest, _: &Aggregate) -> bool {
+        true
+    }
 }

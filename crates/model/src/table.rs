@@ -4,13 +4,13 @@
 //! The rules are deterministic and have some thousands of states within a few views, while the
 //! network around them has many millions. So each answer is asked for once, and looked up afterwards.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, iter::successors};
 
 use tallyrun_consensus::{
-    BlockTree, Safety, Startup,
+    BlockTree, Safety, Startup, Vouched, Way,
     rules::{Permit, QcCertified, Rules},
 };
-use tallyrun_protocol::{Block, Statement, ValidatorId, View};
+use tallyrun_protocol::{Block, Height, Statement, ValidatorId, View};
 
 use crate::blocks::{self, Chain, TimedOut};
 
@@ -39,7 +39,7 @@ pub(crate) struct Row {
     /// By block, and by the TC that comes with it: none, or the view of the highest QC in it plus one.
     pub vote: Vec<Vec<Option<Signed>>>,
     /// With what the timeout says.
-    pub time_out: (Signed, TimedOut),
+    pub time_out: Option<(Signed, TimedOut)>,
     /// By block.
     pub endorse: Vec<Option<Signed>>,
     /// After a quorum has answered at the start, with the last view that this closes.
@@ -53,8 +53,8 @@ pub(crate) struct Verdict {
     /// The highest block that is committed once this one has a QC, and once it has a state certificate too.
     pub committed_by_qc: Chain,
     pub committed_by_state: Chain,
-    /// With this one committed, the blocks above it that could be endorsed as if they were too.
-    pub endorsable_above: Vec<Chain>,
+    /// With this one committed, the blocks outside its chain that could be endorsed as if they were too.
+    pub endorsable_beside: Vec<Chain>,
 }
 
 pub(crate) struct Table {
@@ -87,13 +87,16 @@ impl std::ops::Index<Mind> for Table {
 impl Table {
     pub(crate) fn new(views: u8, quorum: usize, max_faulty: usize) -> Self {
         let blocks: Vec<_> = Chain::all(views).map(Chain::block).collect();
+        // The rules are asked as if every block had a QC. The network puts only the questions that can arise.
+        let mut tree = tree_of(&blocks);
+        blocks.iter().for_each(|block| tree.add_qc(&blocks::qc(block)));
         let mut minds = Minds::default();
         let blank = Rules::new(Safety::default());
         let (blank_disk, (first, ())) =
             (minds.name(&blank), minds.after(&blank, Rules::begin_afresh));
         let (mut rows, mut disks) = (Vec::new(), Vec::new());
         while let Some(rules) = minds.found.get(rows.len()).cloned() {
-            rows.push(Row::ask(&rules, views, &blocks, &mut minds));
+            rows.push(Row::ask(&rules, views, &blocks, &tree, &mut minds));
             disks.push(minds.name(&Rules::new(rules.safety().clone())));
         }
         disks.sort_unstable();
@@ -127,31 +130,59 @@ impl Verdict {
         let committed = |tree: &BlockTree| {
             all.clone().find(|&chain| block(chain) == tree.committed()).expect("it is one of them")
         };
-        let mut tree = BlockTree::new(block(Chain::ROOT).clone(), 0);
-        for proposed in blocks {
-            tree.insert(proposed.clone(), 0);
-        }
+        let mut tree = tree_of(blocks);
+        let mut rules = Rules::new(Safety::default());
+        rules.observe_qc(&blocks::qc(block(chain)));
+        let walk_down = |tree: &mut BlockTree, mut mark: Vouched| {
+            for ancestor in successors(Some(chain), |chain| chain.parent()) {
+                tree.vouch_for(mark, &rules);
+                mark = mark.parent(block(ancestor)).expect("it is the marked block");
+            }
+        };
+        walk_down(&mut tree, Vouched::by_qc(certified(block(chain))));
         tree.add_qc(&blocks::qc(block(chain)));
         let have_qcs = all.clone().filter(|&other| tree.has_qc(block(other).id())).collect();
         let committed_by_qc = committed(&tree);
-        tree.commit_by(&blocks::state_certificate(block(chain)));
-        let is_endorsable = |&above: &Chain| {
-            above != chain
-                && above.descends_from(chain)
-                && Rules::endorse_committed(&blocks::checkpoint(block(above)), block(chain))
-                    .is_some()
+        let certificate = blocks::state_certificate(block(chain));
+        tree.commit_by(&certificate);
+        walk_down(&mut tree, Vouched::by_state(&certificate));
+        while tree.commit_next().is_some() {}
+        let is_endorsable = |&other: &Chain| {
+            !chain.descends_from(other)
+                && Rules::endorse_committed(&tree, &blocks::checkpoint(block(other))).is_some()
         };
         Self {
             have_qcs,
             committed_by_qc,
             committed_by_state: committed(&tree),
-            endorsable_above: all.clone().filter(is_endorsable).collect(),
+            endorsable_beside: all.clone().filter(is_endorsable).collect(),
         }
     }
 }
 
+/// All the blocks, with their batches in the log.
+fn tree_of(blocks: &[Block]) -> BlockTree {
+    let mut tree = BlockTree::new(blocks[Chain::ROOT.index()].clone(), 0);
+    for block in blocks {
+        tree.insert(block.clone(), Way::FromProposal, 0);
+        tree.supply(block.id(), Vec::new());
+        tree.log_batches(block.id(), |_| {});
+    }
+    tree
+}
+
+/// The most that the start-up can allow.
+const RECOVERED: Startup =
+    Startup::Joined { forgotten: View(0), height: Height(0), answer_from: None, recovered: true };
+
 impl Row {
-    fn ask(rules: &Rules, views: u8, blocks: &[Block], minds: &mut Minds) -> Self {
+    fn ask(
+        rules: &Rules,
+        views: u8,
+        blocks: &[Block],
+        tree: &BlockTree,
+        minds: &mut Minds,
+    ) -> Self {
         let after_qc = blocks
             .iter()
             .map(|it| minds.after(rules, |r| r.observe_qc(&blocks::qc(it))).0)
@@ -160,26 +191,27 @@ impl Row {
             .map(|it| minds.after(rules, |r| r.observe_tc(&it.tc())).0)
             .collect();
         let vote = Chain::all(views).map(|chain| {
-            let Some(parent) = chain.parent() else { return Vec::new() };
-            let (block, parent) = (&blocks[chain.index()], certified(&blocks[parent.index()]));
-            let view = chain.view() - 1;
+            let Some(view) = chain.view().checked_sub(1) else { return Vec::new() };
+            let block = blocks[chain.index()].id();
             let tcs = (0..view).map(|high_qc| Some(TimedOut { view, high_qc }.tc()));
-            let with = |tc: Option<_>| minds.sign(rules, |r| r.vote(block, parent, tc.as_ref()));
+            let with =
+                |tc: Option<_>| minds.sign(rules, |r| r.vote(tree, &RECOVERED, block, tc.as_ref()));
             [None].into_iter().chain(tcs).map(with).map(|it| Some(it?.0)).collect()
         });
         let vote = vote.collect();
         let endorse = blocks.iter().map(|block| {
-            Some(minds.sign(rules, |r| r.endorse(&blocks::checkpoint(block), certified(block)))?.0)
+            Some(minds.sign(rules, |r| r.endorse(tree, &blocks::checkpoint(block)))?.0)
         });
         let endorse = endorse.collect();
-        let Some((timed_out, Statement::Timeout { view, high_qc })) =
-            minds.sign(rules, |r| Some(r.time_out()))
-        else {
-            unreachable!("timing out permits a timeout")
-        };
         let (joined, forgotten) = minds.after(rules, Rules::close_forgotten_views);
         let name =
             |view, high_qc| TimedOut { view: short_view(view), high_qc: short_view(high_qc) };
+        let time_out = minds.sign(rules, Rules::time_out).map(|(signed, statement)| {
+            let Statement::Timeout { view, high_qc } = statement else {
+                unreachable!("timing out permits a timeout")
+            };
+            (signed, name(view, high_qc))
+        });
         let certificates = rules.certificates();
         let is_highest = |chain: &Chain| {
             certificates.qc.as_ref().is_some_and(|qc| qc.block == blocks[chain.index()].id())
@@ -192,7 +224,7 @@ impl Row {
             after_qc,
             after_tc,
             vote,
-            time_out: (timed_out, name(view, high_qc)),
+            time_out,
             endorse,
             joined: (joined, short_view(forgotten)),
         }

@@ -8,13 +8,13 @@
 
 use std::collections::VecDeque;
 
-use tallyrun_protocol::{Block, Digest, Height, Qc, ValidatorId, View};
+use tallyrun_protocol::{Digest, Height, Qc, ValidatorId, View};
 
 use super::walk::Walk;
 use crate::{
     Message,
     query::{BLOCKS_WANTED, LAST_BLOCK_ONLY},
-    safety::block_tree::BlockTree,
+    safety::{block_tree::BlockTree, rules::QcCertified, vouched::Vouched},
 };
 
 pub(crate) const PAGE: u64 = BLOCKS_WANTED as u64;
@@ -64,8 +64,8 @@ pub(crate) struct Requests {
 
 impl BlockFetch {
     /// Takes nothing but this block and its ancestors.
-    pub(crate) fn by_hash(height: Height, block: Digest) -> Self {
-        Self { walk: Walk::down_from(height, block), ..Self::default() }
+    pub(crate) fn by_hash(top: Vouched) -> Self {
+        Self { walk: Walk::down_from(top), ..Self::default() }
     }
 
     pub(crate) fn due_ms(&self) -> u64 {
@@ -165,8 +165,8 @@ impl BlockFetch {
         self.barren_rounds > rounds && self.top_wanted.is_some_and(|wanted| view >= wanted)
     }
 
-    pub(crate) fn walk_down_from(&mut self, top: &Block) {
-        *self = Self { saw_bare_page: true, ..Self::by_hash(top.height, top.id()) };
+    pub(crate) fn walk_down_from(&mut self, top: QcCertified) {
+        *self = Self { saw_bare_page: true, ..Self::by_hash(Vouched::by_qc(top)) };
     }
 
     fn is_walking(&self) -> bool {

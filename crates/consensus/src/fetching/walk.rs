@@ -9,13 +9,13 @@ use std::{collections::VecDeque, iter::successors};
 use tallyrun_protocol::{Block, Digest, Height, ValidatorId};
 
 use super::blocks::{BLOCKS_AHEAD, PAGE, Progress};
-use crate::safety::block_tree::BlockTree;
+use crate::safety::{block_tree::BlockTree, vouched::Vouched};
 
 /// The default has nowhere to go.
 #[derive(Default)]
 pub(crate) struct Walk {
     /// Blocks of the true chain that we lack, from the top down. They are a page apart, but the last may be less.
-    marks: Vec<(Height, Digest)>,
+    marks: Vec<Vouched>,
     /// Blocks of the true chain that follow each other, the lowest first, each with its sender.
     kept: VecDeque<(ValidatorId, Block)>,
     /// The height of the last mark that we have reached on the way up.
@@ -23,18 +23,17 @@ pub(crate) struct Walk {
 }
 
 impl Walk {
-    pub(crate) fn down_from(height: Height, block: Digest) -> Self {
-        Self { marks: vec![(height, block)], ..Self::default() }
+    pub(crate) fn down_from(top: Vouched) -> Self {
+        Self { marks: vec![top], ..Self::default() }
     }
 
     pub(crate) fn lowest_mark(&self) -> Option<(Height, Digest)> {
-        self.marks.last().copied()
+        self.marks.last().map(|mark| (mark.height(), mark.id()))
     }
 
     /// The pages to ask for, in order: the height after which each begins, and a block that it leads to.
     pub(crate) fn pages(&self, chain: &BlockTree, count: usize) -> Vec<(Height, Digest)> {
-        let (Some(&(top, _)), Some((lowest, toward))) = (self.marks.first(), self.lowest_mark())
-        else {
+        let (Some(top), Some((lowest, toward))) = (self.marks.first(), self.lowest_mark()) else {
             return Vec::new();
         };
         let floor = self.reached.max(chain.committed().height);
@@ -42,11 +41,11 @@ impl Walk {
             return Vec::new();
         }
         let page_of = |height| {
-            let below_top = (top.since(height) / PAGE + 1) * PAGE;
-            Height(top.0.saturating_sub(below_top)).max(floor)
+            let below_top = (top.height().since(height) / PAGE + 1) * PAGE;
+            Height(top.height().0.saturating_sub(below_top)).max(floor)
         };
         if page_of(lowest) == floor && self.kept.is_empty() {
-            let up = self.marks.iter().rev().map(|&(height, block)| (page_of(height), block));
+            let up = self.marks.iter().rev().map(|mark| (page_of(mark.height()), mark.id()));
             return up.take(count).collect();
         }
         let down =
@@ -61,10 +60,10 @@ impl Walk {
         blocks: &[Block],
         chain: &BlockTree,
     ) -> Option<Progress> {
-        let (top, _) = *self.marks.first()?;
-        let (_, mark) = self.lowest_mark().filter(|_| !self.has_next(chain))?;
-        let proven = &blocks[..=blocks.iter().position(|block| block.id() == mark)?];
-        if self.kept.front().is_some_and(|(_, lowest)| lowest.parent != mark) {
+        let top = self.marks.first()?.height();
+        let mut mark = *self.marks.last().filter(|_| !self.has_next(chain))?;
+        let proven = &blocks[..=blocks.iter().position(|block| block.id() == mark.id())?];
+        if self.kept.front().is_some_and(|(_, lowest)| lowest.parent != mark.id()) {
             self.kept.clear();
         }
         let ends_page = |height| top.since(height).is_multiple_of(PAGE);
@@ -77,10 +76,10 @@ impl Walk {
                 return Some(Progress::Page);
             }
             // A liar would send one block at a time, and have us keep a mark for each.
-            self.marks.pop_if(|(height, _)| !ends_page(*height));
-            let below = Height(block.height.0 - 1);
-            self.marks.push((below, block.parent));
-            if ends_page(below) {
+            self.marks.pop_if(|mark| !ends_page(mark.height()));
+            mark = mark.parent(block).expect("each block is the parent of the next");
+            self.marks.push(mark);
+            if ends_page(mark.height()) {
                 progress = Progress::Page;
             }
         }
@@ -97,19 +96,17 @@ impl Walk {
     }
 
     /// Lets go of the marks that the tree holds, and returns the highest.
-    pub(crate) fn ascend(&mut self, chain: &BlockTree) -> Option<Digest> {
+    pub(crate) fn ascend(&mut self, chain: &BlockTree) -> Option<Vouched> {
         let mut highest = None;
-        while let Some((height, block)) =
-            self.marks.pop_if(|(_, block)| chain.get(*block).is_some())
-        {
-            self.reached = height;
-            highest = Some(block);
+        while let Some(mark) = self.marks.pop_if(|mark| chain.get(mark.id()).is_some()) {
+            self.reached = mark.height();
+            highest = Some(mark);
         }
         highest
     }
 
     pub(crate) fn skip_below(&mut self, height: Height) {
-        while self.marks.pop_if(|(marked, _)| *marked < height).is_some() {}
+        while self.marks.pop_if(|mark| mark.height() < height).is_some() {}
         while self.kept.pop_front_if(|(_, block)| block.height <= height).is_some() {}
     }
 }

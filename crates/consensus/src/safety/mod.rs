@@ -4,7 +4,10 @@
 pub(crate) mod block_tree;
 pub(crate) mod doubt;
 pub(crate) mod outbox;
+pub(crate) mod premises;
 pub mod rules;
 pub(crate) mod scheme;
 pub(crate) mod startup;
 pub(crate) mod verifier;
+pub(crate) mod vouched;
+pub(crate) mod ways;

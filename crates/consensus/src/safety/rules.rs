@@ -1,18 +1,22 @@
-//! The safety rules. They trust only `verifier` for certificates, `block_tree` for which blocks
-//! have a QC, and `outbox` for the sync. No timer, leader or lane can make them fork.
+//! The safety rules. They trust only `verifier` for certificates, `block_tree` for what is known of a
+//! block, `startup` for the end of a recovery, and `outbox` for the sync. No caller can make them fork.
 
 use std::ops::Deref;
 
-use tallyrun_protocol::{Block, Checkpoint, Qc, StateCertificate, Statement, View};
+use tallyrun_protocol::{Block, Checkpoint, Digest, Qc, StateCertificate, Statement, View};
 
-use crate::{Certificates, Safety, Tc, message::view_of, safety::verifier::Verified};
+use crate::{
+    Certificates, Safety, Tc,
+    message::view_of,
+    safety::{block_tree::BlockTree, startup::Startup, verifier::Verified},
+};
 
 #[derive(Clone, Debug)]
 pub struct Rules {
     safety: Safety,
     /// The last view in which we may have timed out. It is not stored: after a start it could be any
     /// view, until rule 6 has set a bound.
-    timed_out: View,
+    timed_out: Option<View>,
 }
 
 /// Leave to sign a statement. Only the outbox takes one, and it syncs `safety` first (rule 4).
@@ -37,6 +41,11 @@ impl<'a> QcCertified<'a> {
     pub fn new(block: &'a Block, qc: &Verified<Qc>) -> Option<Self> {
         (qc.block == block.id()).then_some(Self(block))
     }
+
+    /// The state certificate that it carries, which its honest voters have verified.
+    pub(crate) fn state(self) -> Option<Verified<StateCertificate>> {
+        self.0.certificate.clone().map(Verified::earlier)
+    }
 }
 
 impl Deref for QcCertified<'_> {
@@ -49,7 +58,7 @@ impl Deref for QcCertified<'_> {
 
 impl Rules {
     pub fn new(safety: Safety) -> Self {
-        Self { safety, timed_out: View(u64::MAX) }
+        Self { safety, timed_out: None }
     }
 
     pub fn safety(&self) -> &Safety {
@@ -83,6 +92,11 @@ impl Rules {
         }
     }
 
+    /// Our highest QC, unless that is the one of view 0.
+    pub fn qc(&self) -> Option<Verified<Qc>> {
+        self.safety.certificates.qc.clone().map(Verified::earlier)
+    }
+
     /// The TC by which we entered this view, if we did.
     pub fn tc(&self) -> Option<Verified<Tc>> {
         self.safety.certificates.tc.clone().map(Verified::earlier)
@@ -104,22 +118,28 @@ impl Rules {
 
     /// Rules 1 and 2: one vote, in the current view alone, for a justified block. The vote may commit the
     /// parent, so each later timeout must name a QC as high as the parent's.
+    /// Rules 4 and 6: the block's batches are in the log, and so are those of any vote that we have forgotten.
     pub fn vote(
         &mut self,
-        block: &Block,
-        parent: QcCertified,
+        chain: &BlockTree,
+        startup: &Startup,
+        block: Digest,
         tc: Option<&Verified<Tc>>,
     ) -> Option<Permit> {
+        let has_started = self.timed_out.is_some() && startup.has_recovered();
+        let block = &chain.signable(block)?.block;
+        let parent = chain.get(block.parent)?.qc_certified()?;
         let holds_qc = parent.view <= self.high_qc();
-        let is_timely = block.view == self.view() && self.is_open();
+        let is_timely = has_started && block.view == self.view() && self.is_open();
         let safe = holds_qc && is_timely && Self::is_justified(block, parent, tc);
         safe.then(|| self.close(Statement::Vote { view: block.view, block: block.id() }))
     }
 
     /// Rule 3: a timeout is for the current view, names our highest QC, and ends our voting.
-    pub fn time_out(&mut self) -> Permit {
-        self.timed_out = self.timed_out.max(self.view());
-        self.close(Statement::Timeout { view: self.view(), high_qc: self.high_qc() })
+    /// Rule 6: there is none before a quorum has answered our start.
+    pub fn time_out(&mut self) -> Option<Permit> {
+        self.timed_out = Some(self.timed_out?.max(self.view()));
+        Some(self.close(Statement::Timeout { view: self.view(), high_qc: self.high_qc() }))
     }
 
     /// Rule 5: a child with a QC from the very next view commits its parent.
@@ -136,31 +156,33 @@ impl Rules {
     /// quorum can show us, and forgotten it. Returns the last view in which we must not vote.
     pub fn close_forgotten_views(&mut self) -> View {
         self.safety.closed = self.safety.closed.max(self.view() + 1);
-        self.timed_out = self.safety.closed;
+        self.timed_out = Some(self.safety.closed);
         self.safety.closed
     }
 
     /// Rule 10: the epoch has begun since our start, so we have timed out in none of its views.
     pub fn begin_afresh(&mut self) {
-        self.timed_out = View(0);
+        self.timed_out = Some(View(0));
     }
 
     /// Rule 7: we endorse a block before its commit only if every timeout of ours, for its view or a
     /// later one, will name a QC as high as its own. So there must have been none yet.
-    pub fn endorse(&self, checkpoint: &Checkpoint, block: QcCertified) -> Option<Permit> {
-        let safe = checkpoint.block == block.id()
-            && block.view <= self.high_qc()
-            && block.view > self.timed_out;
+    /// Rule 8: nothing after the closing block is endorsed.
+    pub fn endorse(&self, chain: &BlockTree, checkpoint: &Checkpoint) -> Option<Permit> {
+        let node = chain.signable(checkpoint.block)?;
+        let block = node.qc_certified()?;
+        let timed_out = self.timed_out?;
+        let safe = !node.is_past_end() && block.view <= self.high_qc() && block.view > timed_out;
         safe.then(|| Permit {
             statement: checkpoint.statement(),
             safety: Some(self.safety.clone()),
         })
     }
 
-    /// Rule 7: what came of executing the committed chain, which ends in `root`, is always endorsed.
-    pub fn endorse_committed(checkpoint: &Checkpoint, root: &Block) -> Option<Permit> {
+    /// Rule 7: what came of executing the committed chain is endorsed at any time.
+    pub fn endorse_committed(chain: &BlockTree, checkpoint: &Checkpoint) -> Option<Permit> {
         let permit = Permit { statement: checkpoint.statement(), safety: None };
-        (checkpoint.height < root.height || checkpoint.block == root.id()).then_some(permit)
+        (chain.delivered_at(checkpoint.height) == Some(checkpoint.block)).then_some(permit)
     }
 
     fn close(&mut self, statement: Statement) -> Permit {

@@ -2,7 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use tallyrun_protocol::{Height, ValidatorId, View};
+use tallyrun_protocol::{Block, Height, ValidatorId, View};
+
+use crate::{
+    Message,
+    safety::{block_tree::BlockTree, rules::Rules},
+};
 
 pub enum Startup {
     /// Waits for a quorum, less ourselves, to say how far they have got. Signs nothing meanwhile.
@@ -60,6 +65,22 @@ impl Startup {
 
     pub fn may_answer_probes(&self) -> bool {
         !matches!(self, Self::Probing(Probe { disk_lost: true, .. }))
+    }
+
+    /// The answer to a probe. An empty disk gives none.
+    pub(crate) fn answer(&self, nonce: u64, rules: &Rules) -> Option<Message> {
+        let certificates = rules.certificates().clone();
+        self.may_answer_probes().then_some(Message::ProbeReply { nonce, certificates })
+    }
+
+    /// Ends the recovery, if we are past the forgotten views and hold all that we could have voted for in them.
+    pub(crate) fn try_to_recover(&mut self, chain: &BlockTree, rules: &Rules) {
+        if let Self::Joined { forgotten, height, recovered: recovered @ false, .. } = self {
+            let is_whole = |block: &Block| chain.is_whole_up_to(block.id(), *forgotten);
+            *recovered = rules.view() > *forgotten
+                && chain.root().height >= *height
+                && chain.high_block(rules).is_some_and(is_whole);
+        }
     }
 
     pub(crate) fn has_recovered(&self) -> bool {

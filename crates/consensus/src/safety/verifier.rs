@@ -3,7 +3,8 @@
 use std::{cell::Cell, ops::Deref, sync::Arc};
 
 use tallyrun_protocol::{
-    Aggregate, Checkpoint, Committee, Digest, Qc, StateCertificate, Statement, View, bls,
+    Aggregate, Checkpoint, Committee, Digest, Epoch, Epochs, Qc, StateCertificate, Statement, View,
+    bls,
 };
 
 use crate::{
@@ -16,8 +17,15 @@ pub struct Verified<T>(T);
 
 impl<T> Verified<T> {
     /// For what was verified before we stored it.
-    pub fn earlier(value: T) -> Self {
+    pub(super) fn earlier(value: T) -> Self {
         Self(value)
+    }
+}
+
+impl Verified<StateCertificate> {
+    /// [`Epochs`] takes no end of an epoch without verifying it.
+    pub(crate) fn end_of(epochs: &Epochs, epoch: Epoch) -> Option<Self> {
+        epochs.end_of(epoch).cloned().map(Self)
     }
 }
 

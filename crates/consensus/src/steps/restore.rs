@@ -8,7 +8,7 @@ use tallyrun_protocol::{Batch, Block, CommittedBlock, Height, validity};
 
 use super::Consensus;
 use crate::{
-    Record,
+    Record, Vouched, Way,
     mempool::assembly::Assembly,
     safety::block_tree::{Node, Payload},
 };
@@ -66,18 +66,20 @@ impl Consensus {
             return;
         }
         let ancestors = self.chain.ancestry(sealed.parent).map(|node| node.block.clone());
-        let chain = Vec::from_iter([sealed.clone()].into_iter().chain(ancestors));
-        for block in chain.into_iter().rev() {
+        let mut chain = vec![(sealed.clone(), Vouched::by_seal(sealed))];
+        for parent in ancestors {
+            let (child, vouched) = &chain[chain.len() - 1];
+            chain.push((parent, vouched.parent(child).expect("it is the child's")));
+        }
+        for (block, vouched) in chain.into_iter().rev() {
             let Some(batches) = self.held_batches(&block) else { break };
-            let (id, height) = (block.id(), block.height);
-            if self.chain.insert(block.clone(), self.now.ms) {
+            let id = block.id();
+            if self.chain.insert(block.clone(), Way::FromSeal, self.now.ms) {
                 self.outbox.append(Record::Block(block));
             }
-            self.chain.get_mut(id).expect("its parent is here").payload = Payload::Whole(batches);
+            self.chain.supply(id, batches);
             self.log_batches(id);
-            if height > self.chain.committed().height {
-                self.chain.commit_by_hash(id);
-            }
+            self.chain.vouch_for(vouched, &self.rules);
         }
         self.commit();
         self.fetch.walk.skip_below(self.chain.root().height);
