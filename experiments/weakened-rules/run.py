@@ -93,6 +93,10 @@ WEAKENINGS = {
     "4: vote without the data": [
         ("safety/block_tree.rs", "node.is_logged &&", "(WEAK || node.is_logged) &&"),
     ],
+    "4: drop held blocks for a snapshot": [
+        ("steps/restore.rs", "fn commit_up_to(&mut self, sealed: &Block) {", "SAME if WEAK { return; }"),
+        ("steps/restore.rs", "!stranded.is_empty()", "!WEAK && SAME"),
+    ],
     "5: commit across a gap in the views": [
         ("safety/rules.rs", "parent.view + 1 == child.view", "(WEAK || SAME)"),
     ],

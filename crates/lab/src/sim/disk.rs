@@ -158,6 +158,23 @@ impl Disk {
         self.unsynced.clear();
     }
 
+    /// The uncommitted blocks that it was given with all their batches, and whose parents it was given too.
+    pub(super) fn whole_blocks(&self) -> Vec<Block> {
+        let mut image = self.synced.clone();
+        self.unsynced.iter().for_each(|record| image.apply(record.clone()));
+        let mut tree = BTreeMap::from_iter(image.root.iter().map(|root| (root.id(), root)));
+        let mut whole = Vec::new();
+        for block in image.blocks.values() {
+            let Some(&parent) = tree.get(&block.parent) else { continue };
+            tree.insert(block.id(), block);
+            let is_held = |lane| image.holds_lane(lane, block.tip(lane), parent.tip(lane).sequence);
+            if block.lane_order().all(is_held) {
+                whole.push(block.clone());
+            }
+        }
+        whole
+    }
+
     pub(super) fn was_given(&self, batch: &Batch) -> bool {
         self.synced.batches.contains_key(&(batch.lane, batch.tip()))
             || (self.unsynced.iter())

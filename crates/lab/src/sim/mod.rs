@@ -5,6 +5,7 @@ mod audit;
 mod audits;
 mod cast;
 mod chain;
+mod custody;
 mod dice;
 mod disk;
 pub mod episode;
@@ -19,6 +20,7 @@ mod processor;
 mod scheme;
 pub mod search;
 mod succession;
+mod tempter;
 #[cfg(test)]
 mod tests;
 mod thief;
@@ -39,6 +41,7 @@ use std::{
 };
 
 use clap::ValueEnum;
+use tallyrun_consensus::Ways;
 use tallyrun_protocol::Digest;
 
 use dice::Dice;
@@ -63,6 +66,9 @@ pub struct Args {
     /// Stop after this many seeds have failed.
     #[arg(long, default_value_t = 10)]
     max_failures: usize,
+    /// Fail unless honest validators have taken every way into the block tree.
+    #[arg(long, conflicts_with = "adversary")]
+    every_way: bool,
     /// [default: one for each core]
     #[arg(long)]
     threads: Option<NonZero<usize>>,
@@ -82,14 +88,20 @@ pub fn run(args: &Args) -> bool {
             search::run(seeds, options.validators, search, options.verbose)
                 .map_err(|it| it.to_string())
         };
-        return run_seeds(args, search::SEEDS_PER_SEARCH, play, report_nearest);
+        return run_seeds(args, search::SEEDS_PER_SEARCH, play, |passed| {
+            report_nearest(passed);
+            true
+        });
     }
     let play = |Range { start: seed, .. }| {
         let replay = format!("replay: tallyrun-lab sim --seeds {seed}{} --verbose", args.flags());
         REPLAY.set(Some(replay.clone()));
         episode::run(seed, *options).map_err(|found| format!("seed {seed}: {found}\n  {replay}"))
     };
-    run_seeds(args, 1, play, report_totals)
+    run_seeds(args, 1, play, |passed| {
+        report_totals(passed);
+        report_ways(passed) || !args.every_way
+    })
 }
 
 /// Plays the seeds in groups that begin at the multiples of `group`, and reports on each by its first.
@@ -97,7 +109,7 @@ fn run_seeds<T: Send>(
     Args { seeds, max_failures, threads, .. }: &Args,
     group: u64,
     play: impl Fn(Range<u64>) -> Result<T, String> + Sync,
-    report: fn(&[(u64, T)]),
+    report: impl Fn(&[(u64, T)]) -> bool,
 ) -> bool {
     let (began, next) = (Instant::now(), AtomicU64::new(seeds.start / group));
     let (good_seeds, failures) = (AtomicU64::new(0), AtomicUsize::new(0));
@@ -130,8 +142,7 @@ fn run_seeds<T: Send>(
 
     let (good_seeds, failures) = (good_seeds.into_inner(), failures.into_inner());
     println!("{good_seeds} seeds passed and {failures} failed in {:.1?}", began.elapsed());
-    report(&passed);
-    failures == 0
+    report(&passed) && failures == 0
 }
 
 fn thread_count(wanted: Option<NonZero<usize>>) -> usize {
@@ -169,6 +180,7 @@ impl Args {
             fast_clocks.then(|| " --fast-clocks".into()),
             members.then(|| " --members".into()),
             no_audit.then(|| " --no-audit".into()),
+            self.options.rare_paths.then(|| " --rare-paths".into()),
             self.options.epochs.then(|| " --epochs".into()),
             self.options.long_epoch.then(|| " --long-epoch".into()),
             self.options.growth.then(|| " --growth".into()),
@@ -224,4 +236,15 @@ fn report_totals(passed: &[(u64, Summary)]) {
         "digest: {}",
         Digest::of("runs", &Vec::from_iter(passed.iter().map(|(_, it)| it.digest)))
     );
+}
+
+/// Returns whether every way was taken.
+fn report_ways(passed: &[(u64, Summary)]) -> bool {
+    let mut ways = Ways::default();
+    for (_, summary) in passed {
+        ways += summary.ways;
+    }
+    let counts = ways.counts().map(|(way, count)| format!("{} {count}", <&str>::from(way)));
+    println!("ways into the block tree: {}", Vec::from_iter(counts).join(", "));
+    ways.counts().all(|(_, count)| count > 0)
 }

@@ -15,6 +15,7 @@ use crate::sim::{
     gang::{Gang, strategy::Strategy},
     machine::Pace,
     network::Network,
+    tempter::Tempter,
     timeline::Timeline,
     violation::{Checked, require},
     witness::Witness,
@@ -31,6 +32,10 @@ const HANDLING_MS: u64 = 20;
 const OVERTIME: u64 = 24;
 /// The load of all honest lanes in a busy network, as bytes for each of a block's, a second.
 const BUSY_BLOCKS_PER_SECOND: f64 = 0.5;
+
+/// Each trial ends with so many partitions, of this length at most.
+const CUTS: usize = 4;
+const CUT_MS: u64 = 1_500;
 
 /// What a search fixes, and no strategy can change.
 #[derive(Clone, Copy, Debug)]
@@ -59,7 +64,9 @@ impl Arena {
     pub(crate) fn try_out(&self, strategy: &Strategy, verbose: bool) -> Checked<(Harm, u64)> {
         let mut world = self.build(strategy);
         world.verbose = verbose;
-        Ok((self.play(&mut world, strategy)?, world.now))
+        let harm = self.play(&mut world, strategy)?;
+        cut_links(&mut world)?;
+        Ok((harm, world.now))
     }
 
     pub(super) fn play(&self, world: &mut World, strategy: &Strategy) -> Checked<Harm> {
@@ -147,4 +154,20 @@ fn start(world: &mut World) -> Checked<View> {
     require!(view.is_some(), Progress, "the network never starts");
     world.gang.iter_mut().for_each(|gang| gang.begin(world.now));
     Ok(view.expect("just checked") + 1)
+}
+
+/// No bound holds while honest validators are cut off from each other, but all promises of safety do.
+fn cut_links(world: &mut World) -> Checked {
+    world.witness = None;
+    world.tempter = Some(Tempter::new(Dice::seed_from_u64(world.dice.random())));
+    for _ in 0..CUTS {
+        let percent = world.dice.random_range(0..=100);
+        let is_honest = |machine: usize| world.machines[machine].is_honest();
+        world.network.partition(|from, to| {
+            is_honest(from) && is_honest(to) && world.dice.random_ratio(percent, 100)
+        });
+        let lasts_ms = world.dice.random_range(1..=CUT_MS);
+        world.run_for(lasts_ms)?;
+    }
+    Ok(())
 }
