@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use tallyrun_protocol::{Digest, Height};
 
 use super::{
-    Outbox, Source, directory::Directory, statuses::Standing, trades::Trade,
-    unmatched::Counterparts,
+    Outbox, Source, directory::Directory, opening::INHERITED_SIDES, statuses::Standing,
+    trades::Trade, unmatched::Counterparts,
 };
 use crate::Error;
 
@@ -99,11 +99,18 @@ impl Source<'_> {
         let ids = Vec::from_iter(ids.map(|id| format!(r"\\x{id}"))).join(",");
         let any = format!("ANY ($${{{ids}}}$$::bytea[])");
         let open = format!("(side.id = {any} OR side.obligation = {any})");
-        // An instruction that was merely sent twice must not be reported as rejected.
+        // An instruction that was merely sent twice must not be reported as rejected, whatever the second failed of.
         let new = format!(
-            "side.height >= {first} AND (side.status <> 'duplicate_instruction' OR NOT EXISTS (
+            "side.height >= {first} AND (side.id IS NOT NULL OR NOT EXISTS (
                  SELECT FROM written_dated_instructions AS kept
-                 WHERE (kept.trade, kept.member, kept.reference) = (side.trade, side.member, side.reference)))"
+                 WHERE (kept.trade, kept.member, kept.reference) = (side.trade, side.member, side.reference)
+                   AND (side.status = 'duplicate_instruction'
+                        OR (kept.counterparty, kept.revision) = (side.counterparty, side.revision)
+                           AND (kept.height, kept.index) < (side.height, side.index))
+                 UNION ALL
+                 SELECT FROM ({INHERITED_SIDES}) AS kept
+                 WHERE (kept.trade, kept.member, kept.counterparty, kept.reference)
+                     = (side.trade, side.member, side.counterparty, side.reference)))"
         );
         let mut trades = self.inherited_trades(first).await?;
         trades.extend(self.own_trades(&open).await?);

@@ -37,6 +37,7 @@ impl Source<'_> {
         let indexes = Vec::from_iter(waiting.iter().map(|(_, index)| index.to_string())).join(",");
         // Anybody can send a request in the member's name, which fails. Of several for one instruction, a
         // success counts before a failure, since a `cancel` that comes too late is followed by a `waive`.
+        // One whose mark was there already, such as the member's stop, stands as if it had set that.
         let query = format!(
             "WITH sent AS (
                  SELECT * FROM transactions WHERE height >= {first} AND kind IN ('cancel', 'waive')
@@ -44,7 +45,8 @@ impl Source<'_> {
                  SELECT transactions.* FROM transactions
                  JOIN unnest('{{{heights}}}'::bigint[], '{{{indexes}}}'::integer[]) AS waiting (height, index) USING (height, index)),
              own AS MATERIALIZED (
-                 SELECT height, index, outcome, coalesce(sent.trade, owed.trade) AS trade,
+                 SELECT height, index, coalesce(sent.trade, owed.trade) AS trade,
+                        CASE outcome WHEN 'already_marked' THEN 'pending' ELSE outcome END AS outcome,
                         coalesce(counterparty, low_member + high_member - {0}) AS counterparty
                  FROM sent LEFT JOIN written_obligations AS owed ON id = decode(detail #>> '{{waive,obligation}}', 'hex')
                  WHERE (member = {0} OR detail #>> '{{waive,member}}' = '{0}' AND detail #>> '{{waive,mark}}' <> 'none')
