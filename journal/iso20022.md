@@ -37,7 +37,7 @@ No step took over 300 MB. Two changes mattered:
 - **A join took 76 s for 10,000 unmatched instructions.** It joined the member's pending sides to the view of failed attempts, just after the export had loaded them. With a subquery by trade id, ten times as many take 15 s, of which 6 s create the files.
   The other queries now also look rows up by an index, or are joined in Rust. The plan was not looked at; stale statistics are the guess.
 - **Eight envelopes at once.** With one at a time, 100,000 instructions took 5.1 s on loopback, but 32.6 s with `--delays continents`, in 43 round trips. With eight they take 3.2 s and 7.1 s.
-  The journal still records fates in order. If the first envelope expires, the next that is signed takes its rows and its place. A CSV file keeps to one, since its rows may depend on each other.
+  The journal still records fates in order. If the first envelope expires, its rows are [decided anew](folder-rule.md). A CSV file keeps to one, since its rows may depend on each other.
 
 What is left in the advices is linear: about 50 µs for each open obligation in the view that gives its reason, and 60 µs of the kernel's for each file.
 

@@ -120,9 +120,9 @@ class Office:
             text = text.replace(old, new)
         (self.inbox / f"{file or reference}.xml").write_text(text)
 
-    def cancel(self, reference: str, side: str) -> None:
+    def cancel(self, reference: str, side: str, file: str = "") -> None:
         text = sample("sese.020").replace("A-1", reference).replace("DELI", side)
-        (self.inbox / f"cancel-{reference}.xml").write_text(text)
+        (self.inbox / f"{file or 'cancel-' + reference}.xml").write_text(text)
 
     @property
     def sending(self) -> str:

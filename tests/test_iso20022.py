@@ -192,9 +192,6 @@ def test_both_sides_learn_which_term_differs_and_a_correction_matches(offices):
     seller.instruct(
         "A2", "DELI", buyer, 10, 100, common_id="X-1", changes={"<TradDtls>": link}, **later
     )
-    seller.instruct(
-        "A3", "DELI", buyer, 11, 100, changes={"<TradDtls>": link.replace(">A<", ">A2<")}
-    )
     seller.cancel("A", "DELI")
     seller.cancel("B", "DELI")
     seller.instruct("B2", "DELI", buyer, 20, 200, **later)
@@ -203,12 +200,15 @@ def test_both_sides_learn_which_term_differs_and_a_correction_matches(offices):
         "A0": "refused",
         "A1": "refused",
         "A2": "pending",
-        "A3": "refused",
         "B": "cancelled",
         "B2": "matched",
         "cancel-A": "refused",
         "cancel-B": "done",
     }
+    seller.instruct(
+        "A3", "DELI", buyer, 11, 100, changes={"<TradDtls>": link.replace(">A<", ">A2<")}
+    )
+    assert seller.send(status=3)["A3"] == "refused"
     assert buyer.send("--again") == {"A": "matched", "B": "matched"}
     assert sorted(remaining(seller)) == [10, 20]
     assert {"A: canc CANI", "A1: rjctd IIND", "A2: mtchd, pdg FUTU"} < set(seller.news())

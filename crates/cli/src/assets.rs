@@ -106,6 +106,12 @@ impl Assets {
         }
     }
 
+    /// For [`Self::naming`], where an asset is known only by its id, and its decimals matter.
+    pub(crate) fn require_whole(&self) -> Result<()> {
+        let message = "the list of assets could not be proven; see `tallyrun status`";
+        if self.is_whole { Ok(()) } else { Err(Error::msg(Unproven(message.into()))) }
+    }
+
     pub(crate) fn party(&self, party: Party) -> Result<PartyId> {
         self.parties.id(party)
     }

@@ -12,6 +12,7 @@ use crate::{
     instructions::show_exact_time,
     obligations,
     parties::Party,
+    premises,
     session::Session,
 };
 
@@ -72,8 +73,11 @@ impl SettleTerms {
             let part = match part {
                 None => 0,
                 Some(part) => {
-                    let found = obligations::find(obligation, session).await?;
-                    let asset = if found.quantity == 0 { found.currency } else { found.asset };
+                    let asset =
+                        premises::asset_of_parts(&premises::find(obligation, session).await?);
+                    if assets.get(asset).is_none() {
+                        assets.require_whole()?;
+                    }
                     nonzero_part(assets.with_decimals(asset).amount(part)?)?
                 }
             };
@@ -120,9 +124,13 @@ impl WaiveTerms {
             NewMark::Stopped
         } else if self.withdraw {
             NewMark::None
-        } else {
-            // A lie about the amounts only makes it fail.
+        } else if last {
+            // It ends the obligation or changes nothing, so a lie about the amounts only makes it fail.
             let found = obligations::find(obligation, session).await?;
+            NewMark::Waived { quantity: found.quantity, cash: found.cash, last }
+        } else {
+            let found = premises::find(obligation, session).await?;
+            premises::check_no_stop(&found, member)?;
             NewMark::Waived { quantity: found.quantity, cash: found.cash, last }
         };
         Ok(Transaction::Waive(Waiver { member, obligation, mark }.into()))

@@ -28,6 +28,7 @@ mod obligations;
 mod output;
 mod parties;
 mod pass;
+mod premises;
 mod problems;
 mod query;
 mod registry;

@@ -17,7 +17,7 @@ use tallyrun_protocol::Reference;
 
 use self::fields::Fields;
 pub use self::{
-    cancellation::CancellationRequest,
+    cancellation::{CancellationRequest, Details},
     instruction::{Payment, SettlementInstruction, When},
 };
 
@@ -116,6 +116,13 @@ impl Request {
             );
         }
         Ok(request)
+    }
+
+    pub fn cancellation(&self) -> Option<&CancellationRequest> {
+        match self {
+            Self::Instruct(_) => None,
+            Self::Cancel(request) => Some(request),
+        }
     }
 
     pub fn subject(&self) -> Subject {

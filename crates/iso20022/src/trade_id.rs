@@ -33,6 +33,10 @@ pub fn derived(side: &DatedInstruction, trade_date: Timestamp, nth: u64) -> Opti
     TradeId::dated(&hash[..DERIVED_LENGTH], trade_date + ARRIVAL_MS)
 }
 
+pub fn is_of_day(trade: &TradeId, trade_date: Timestamp) -> bool {
+    trade.date() == Some(trade_date + ARRIVAL_MS)
+}
+
 pub fn valid_until(trade_date: Timestamp, settle_at: Timestamp) -> Timestamp {
     (trade_date + ARRIVAL_MS).max(settle_at + RECYCLING_MS)
 }

@@ -10,6 +10,7 @@ use crate::{
     draft::Draft,
     files, key,
     output::{Exit, Output},
+    premises::Premises,
 };
 
 pub(super) async fn draft(args: &Args, path: &Path, output: Output) -> Result<Exit> {
@@ -31,11 +32,13 @@ pub(super) async fn draft(args: &Args, path: &Path, output: Output) -> Result<Ex
             is_new: true,
         };
         let mut entries = Vec::new();
+        let mut premises = Premises::default();
         let mut groups = 0;
         file.rewind()?;
-        reading.read(&mut file, |entry| {
+        reading.read(&mut file, |entry, written| {
             if groups == 0 {
                 entries.push(entry.clone());
+                premises.add(entry, written);
             }
             groups += usize::from(!entry.linked);
             Ok(())
@@ -45,9 +48,10 @@ pub(super) async fn draft(args: &Args, path: &Path, output: Output) -> Result<Ex
             groups == 1,
             "a draft holds one linked group; in {name}, link each row but the last"
         );
-        Ok(entries)
+        Ok((entries, premises))
     };
-    let (assets, entries) = Assets::naming(&session, read).await?;
+    let (assets, (entries, premises)) = Assets::naming(&session, read).await?;
+    premises.check(entries.iter().cloned().map(Ok), &session, &assets).await?;
     let keys = args.signers.keys_for(&entries, &session, &assets).await?;
     let envelope = session.client.sign_with(entries, &key::as_signers(&keys)).await?;
     let mut draft = Draft::new(envelope.content().clone(), &args.cosigners);

@@ -1,35 +1,42 @@
 //! `tallyrun submit FOLDER`: ISO 20022 messages, each instructed once.
 //!
 //! A folder's files come and go, so its journal also has the rows: what each message was taken to mean is on
-//! disk before anything is signed for it. From there on they are paid like the rows of a file.
+//! disk before anything is signed for it. That decision binds only once it is signed. A run first finds out what
+//! became of the envelopes in doubt, drops all other rows without a result, and decides from the files that are there.
 
+mod answers;
+mod book;
 mod cancelling;
 mod history;
 mod inbox;
 mod instructing;
+mod intents;
+mod likeness;
 mod terms;
 mod tolerance;
+mod twins;
 
-use std::path::{Path, PathBuf};
+use std::{
+    collections::HashSet,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Result, ensure};
 use serde::Serialize;
-use tallyrun_iso20022::{
-    incoming::Request,
-    outgoing::{self, Outbox},
-};
+use tallyrun_iso20022::incoming::{Reason, Request};
 use tallyrun_protocol::Digest;
 
 pub(super) use self::history::Message;
 use self::{
-    history::{Decision, History},
+    history::{Decision, History, Run},
     inbox::Arrival,
-    instructing::Book,
+    instructing::{IfBlocked, Instructor},
+    terms::{Due, Terms, Vocabulary},
 };
 use super::{
     Args,
     journal::{self, Event, Journal, Results},
-    payer::{Goal, Payer, Stop},
+    payer::{Payer, Stop},
     results::{self, Report, RowResult},
 };
 use crate::{
@@ -72,7 +79,7 @@ pub(super) async fn submit(args: &Args, output: Output) -> Result<Exit> {
         Digest::of_bytes("iso20022-folder", b""),
     )?;
     session.also_keep_epochs(journal.keeper())?;
-    let mut arrivals = inbox::read(&folder, &journal.messages)?;
+    let mut arrivals = inbox::read(&folder)?;
     if let Some(rows) = args.totals.rows {
         ensure!(
             rows == arrivals.len(),
@@ -83,96 +90,138 @@ pub(super) async fn submit(args: &Args, output: Output) -> Result<Exit> {
 
     let mut report = Report::begin(path, &journal)?;
     let first_unfinished = history::first_unfinished(&journal);
-    report.stopped = take_and_send(args, &mut arrivals, &mut journal, &session).await?;
+    let payer = Payer {
+        signers: &args.signers,
+        session: &session,
+        assets: &Assets::of_genesis(&session.genesis),
+        envelopes_at_once: ENVELOPES_AT_ONCE,
+    };
+    let work = async |journal: &mut Journal| match args.status {
+        true => Ok(payer.confirm(journal).await),
+        false => take_and_send(args, &mut arrivals, journal, &payer).await,
+    };
+    report.run(&mut journal, &session, work).await?;
+    inbox::recall(&mut arrivals, &journal.messages);
     let history = History::of(&journal);
     if let Some(out) = &args.out {
-        reject(&journal.messages, out)?;
+        answers::write(&history, out)?;
     }
     write_results(&mut report, &arrivals, &history, first_unfinished, &session).await?;
     report.finish(&mut journal, output)
 }
 
-/// Each step decides by the results of the one before, so it waits for them.
+/// Instructions go first, then requests to cancel, and then the corrections that waited for those. Each step
+/// decides by the results of the one before, so it waits for them.
 async fn take_and_send(
     args: &Args,
     arrivals: &mut [Arrival],
     journal: &mut Journal,
-    session: &Session,
+    payer: &Payer<'_>,
 ) -> Result<Option<Stop>> {
-    let goal = if args.status { Goal::Nothing } else { Goal::TheRest };
-    let payer = Payer {
-        signers: &args.signers,
-        session,
-        assets: &Assets::of_genesis(&session.genesis),
-        envelopes_at_once: ENVELOPES_AT_ONCE,
-    };
-    let send = async |mut messages: Vec<Message>, journal: &mut Journal| {
-        while !messages.is_empty() {
-            let count = messages.len().min(MESSAGES_PER_LINE);
-            journal.record(Event::Taken(messages.drain(..count).collect()))?;
-        }
-        let all = std::mem::take(&mut journal.messages);
-        let entries = Vec::from_iter(all.iter().filter_map(Message::entry));
-        let stopped = payer.pay(goal, entries.into_iter().cloned().map(Ok), journal).await;
-        journal.messages = all;
-        stopped
-    };
-    let stopped = send(Vec::new(), journal).await?;
-    if stopped.is_some() || args.status {
-        return Ok(stopped);
+    if let Some(stop) = payer.resolve(journal).await? {
+        return Ok(Some(stop));
     }
+    if history::first_unfinished(journal) < journal.messages.len() {
+        journal.record(Event::Dropped)?;
+    }
+    take(abandoned(&journal.messages, arrivals), journal)?;
+    inbox::recall(arrivals, &journal.messages);
 
+    let (run, session) = (Run(journal.messages.len()), payer.session);
     let history = History::of(journal);
-    let mut book = Book::of(&history);
-    arrivals.iter().for_each(|arrival| book.note(arrival.subject()));
-    let is_due = |arrival: &&mut Arrival| {
-        let may_try_again = |nth| {
-            args.again && !history.has_succeeded(nth) && !book.is_withdrawn(arrival.subject())
-        };
-        !matches!(arrival.request, Ok(Request::Cancel(_)))
-            && arrival.latest.is_none_or(may_try_again)
+    let is_due = |arrival: &Arrival| {
+        arrival.latest.is_none_or(|nth| args.again && !history.has_succeeded(nth))
+            && !matches!(arrival.request, Ok(Request::Cancel(_)))
     };
-    let due = Vec::from_iter(arrivals.iter_mut().filter(is_due));
+    let places = Vec::from_iter((0..arrivals.len()).filter(|&place| is_due(&arrivals[place])));
     let resolve = async |assets: &Assets| {
         let names = iso::names::read(args.names.as_deref(), assets)?;
         let tolerances = tolerance::parse(&args.tolerance, assets)?;
+        let mut requests =
+            arrivals.iter().filter_map(|it| it.request.as_ref().ok()?.cancellation());
+        requests.try_for_each(|request| terms::check_known(request, &names, assets))?;
+        let due = Vec::from_iter(places.iter().map(|&place| &arrivals[place]));
         Ok((terms::of_all(&due, &names, assets, session).await?, names, tolerances))
     };
-    let (_, (terms, names, tolerances)) = Assets::naming(session, resolve).await?;
-    book.amounts_to_take = tolerance::amounts(&terms, &tolerances, session).await?;
-    let instructions = book.decide(due, terms);
+    let (assets, (terms, names, tolerances)) = Assets::naming(session, resolve).await?;
+    let vocabulary = &Vocabulary { names, assets };
+    let amounts_to_take = tolerance::amounts(&terms, &tolerances, session).await?;
+    let instructor = Instructor { run, vocabulary, amounts_to_take };
+    let instructions = |if_blocked, arrivals: &[Arrival], journal: &Journal| {
+        let due = undecided(run, &places, &terms, arrivals);
+        if due.is_empty() {
+            return Vec::new();
+        }
+        instructor.decide(&due, arrivals, &History::of(journal), if_blocked)
+    };
+
+    let messages = instructions(IfBlocked::Wait, arrivals, journal);
     if args.again {
         journal.failed.iter().try_for_each(Results::remove)?;
     }
-    let mut stopped = send(instructions, journal).await?;
-    for attempt in 0..TRIES_TO_CANCEL {
-        if stopped.is_some() {
-            break;
-        }
-        let again = args.again && attempt == 0;
-        let cancellations =
-            cancelling::decide(arrivals, &History::of(journal), again, &names, session).await?;
-        if cancellations.is_empty() {
-            break;
-        }
-        stopped = send(cancellations, journal).await?;
+    if let Some(stop) = send(messages, arrivals, journal, payer).await? {
+        return Ok(Some(stop));
     }
-    Ok(stopped)
+    for attempt in 0..TRIES_TO_CANCEL {
+        let (history, again) = (History::of(journal), args.again && attempt == 0);
+        let messages =
+            cancelling::decide(arrivals, &history, (run, again), vocabulary, session).await?;
+        if messages.is_empty() {
+            break;
+        }
+        if let Some(stop) = send(messages, arrivals, journal, payer).await? {
+            return Ok(Some(stop));
+        }
+    }
+    let messages = instructions(IfBlocked::Refuse, arrivals, journal);
+    send(messages, arrivals, journal, payer).await
 }
 
-/// Answers the messages that were refused here, of which the export will never know.
-fn reject(messages: &[Message], out: &Path) -> Result<()> {
-    let Some(first) = messages.first() else { return Ok(()) };
-    let name =
-        format!("refusals of the journal that began at {} with {}", first.time, first.content);
-    let mut outbox = Outbox::open(out)?;
-    for message in messages.iter().skip(outbox.told(&name)?) {
-        if let (Some(subject), Decision::Refused(reason)) = (message.subject, &message.decision) {
-            outbox.add(&outgoing::rejection(subject, reason))?;
-        }
+/// Those of the arrivals at these places on which this run has not decided yet.
+fn undecided<'a>(
+    run: Run,
+    places: &[usize],
+    terms: &[Terms],
+    arrivals: &'a [Arrival],
+) -> Vec<Due<'a>> {
+    let all = places.iter().map(|&place| &arrivals[place]).zip(terms);
+    let left = all.filter(|(arrival, _)| arrival.latest.is_none_or(|nth| nth < run.0));
+    left.map(|(arrival, terms)| Due { arrival, terms: terms.clone() }).collect()
+}
+
+/// A refusal for each message that was dropped, and of which nothing in the folder speaks any more.
+fn abandoned(messages: &[Message], arrivals: &[Arrival]) -> Vec<Message> {
+    let Some(first) = messages.iter().position(Message::is_dropped) else { return Vec::new() };
+    let mut spoken_of: HashSet<_> = arrivals.iter().map(Arrival::subject).collect();
+    let last_words = messages[first..].iter().rev().filter(|it| spoken_of.insert(it.subject));
+    let refused = |message: &Message| Message {
+        decision: Decision::Refused(Reason::other("its file was removed before it was sent")),
+        ..message.clone()
+    };
+    last_words.filter(|message| message.is_dropped()).map(refused).collect()
+}
+
+fn take(mut messages: Vec<Message>, journal: &mut Journal) -> Result<()> {
+    while !messages.is_empty() {
+        let count = messages.len().min(MESSAGES_PER_LINE);
+        journal.record(Event::Taken(messages.drain(..count).collect()))?;
     }
-    outbox.commit(&name, &messages.len())?;
     Ok(())
+}
+
+async fn send(
+    messages: Vec<Message>,
+    arrivals: &mut [Arrival],
+    journal: &mut Journal,
+    payer: &Payer<'_>,
+) -> Result<Option<Stop>> {
+    if messages.is_empty() {
+        return Ok(None);
+    }
+    let rows = Vec::from_iter(messages.iter().filter_map(Message::entry).cloned());
+    take(messages, journal)?;
+    inbox::recall(arrivals, &journal.messages);
+    payer.pay(rows.len(), rows.into_iter().map(Ok), journal).await
 }
 
 /// A row for each file in the folder, and for each message of this run whose file has gone or changed.
@@ -189,7 +238,7 @@ async fn write_results(
     };
     let messages = history.messages.iter().enumerate().skip(first_unfinished);
     let gone = messages
-        .filter(|(_, message)| !is_there(message))
+        .filter(|(_, message)| !message.is_dropped() && !is_there(message))
         .map(|(nth, message)| (&*message.file, Some(nth)));
     let rows =
         Vec::from_iter(gone.chain(arrivals.iter().map(|arrival| (&*arrival.file, arrival.latest))));

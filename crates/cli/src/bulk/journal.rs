@@ -20,7 +20,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tallyrun_protocol::{
-    CertifiedResult, Digest, Envelope, Epoch, Epochs, ExpiryStatement, Timestamp,
+    CertifiedResult, CheckpointProof, Digest, Envelope, Epoch, Epochs, ExpiryStatement, Timestamp,
 };
 
 use super::folder::Message;
@@ -59,7 +59,8 @@ pub(crate) fn may_have_paid(file: &Path) -> bool {
                 | Event::Ended(_)
                 | Event::Unsent(_)
                 | Event::Failed(_)
-                | Event::Taken(_))
+                | Event::Taken(_)
+                | Event::Dropped)
         )
     })
 }
@@ -89,9 +90,13 @@ pub(crate) enum Event {
     },
     /// Only a folder's journal has these.
     Taken(Vec<Message>),
+    /// Nor has any other these. The rows of the gap, or else all without a result, are no longer rows.
+    Dropped,
     Signed(#[serde(with = "hex")] Vec<u8>),
     Certified(Box<CertifiedResult>),
     Expired(Vec<ExpiryStatement>),
+    /// For the results at these places, proofs that rest on the end of their epoch.
+    Renewed(Vec<(usize, CheckpointProof)>),
     /// Results that call rows unsent are about to be written.
     Unsent(Results),
     /// The same for results that call rows failed.
@@ -177,7 +182,8 @@ pub(crate) struct Journal {
     confirmed_in: Option<Epoch>,
     /// The envelopes of the rows after those, which may have been sent. Their fates are recorded in this order.
     pub in_doubt: VecDeque<Envelope>,
-    /// So many rows stand before those, since their envelope has expired. The next that is signed has just these.
+    /// So many rows stand before those, since their envelope has expired. They are dropped next.
+    /// Release 0.4.0 signed just these again.
     pub gap: Option<usize>,
     /// What earlier runs wrote that sending would make untrue.
     pub unsent: Vec<Results>,
@@ -240,6 +246,11 @@ impl Journal {
         self.latest_expiry.is_some()
     }
 
+    /// Of all rounds together.
+    pub(crate) fn certified_rows(&self) -> usize {
+        self.certified.iter().map(|certified| certified.result.outcomes.len()).sum()
+    }
+
     /// A run may learn only halfway that the keys which it has believed so far are retired.
     pub(crate) fn doubt_if_an_epoch_has_ended(&mut self, epochs: &Epochs) {
         let latest = epochs.latest().epoch();
@@ -267,7 +278,17 @@ impl Journal {
     fn apply(&mut self, event: Event) -> Result<()> {
         match event {
             Event::Begun { .. } => {}
-            Event::Taken(messages) => self.messages.extend(messages),
+            Event::Taken(messages) => Message::append(&mut self.messages, messages),
+            Event::Dropped => {
+                let (kept, count) = (self.certified_rows(), self.gap.take().unwrap_or(usize::MAX));
+                Message::drop_rows(&mut self.messages, kept, count);
+            }
+            Event::Renewed(proofs) => {
+                for (nth, proof) in proofs {
+                    let result = self.certified.get_mut(nth);
+                    result.context("the journal renews a result that it lacks")?.proof = proof;
+                }
+            }
             Event::Signed(bytes) => {
                 let envelope = Envelope::parse(bytes.into())?;
                 self.latest_expiry = self.latest_expiry.max(Some(envelope.content().expiry));

@@ -6,7 +6,9 @@
 use std::collections::{BTreeSet, HashMap};
 
 use anyhow::Result;
-use tallyrun_protocol::{AccountId, Cancellation, Digest, Entry, Legs, Obligation, Transaction};
+use tallyrun_protocol::{
+    AccountId, Cancellation, Digest, Entry, Legs, Obligation, Outcome, Transaction,
+};
 
 use super::fates::Fate;
 
@@ -16,6 +18,8 @@ enum Subject {
     Obligation(Digest),
     /// Whatever an account has.
     Balance(AccountId),
+    /// That of any account that is swept.
+    AnyBalance,
 }
 
 /// Their places in the file, from 0. A linked group is left or sent as a whole.
@@ -29,12 +33,15 @@ pub(super) fn rows(rows: impl Iterator<Item = (Result<Entry>, Fate)>) -> Result<
         let Entry { transaction, linked, .. } = entry?;
         if fate.has_failed() {
             ends.insert(group, row + 1);
-            for subject in subjects(&transaction) {
+            let any =
+                matches!(transaction, Transaction::Sweep { .. }).then_some(Subject::AnyBalance);
+            for subject in subjects(&transaction).into_iter().chain(any) {
                 failed.entry(subject).or_default().push(group);
             }
         } else {
             let accounts = transaction.legs().into_iter().flat_map(Legs::accounts);
-            for subject in accounts.map(Subject::Balance).chain(subjects(&transaction)) {
+            let any = moves_unnamed_accounts(&transaction, fate).then_some(Subject::AnyBalance);
+            for subject in accounts.map(Subject::Balance).chain(subjects(&transaction)).chain(any) {
                 for first in failed.remove(&subject).unwrap_or_default() {
                     overtaken.extend(first..ends.remove(&first).unwrap_or(first));
                 }
@@ -45,6 +52,12 @@ pub(super) fn rows(rows: impl Iterator<Item = (Result<Entry>, Fate)>) -> Result<
         }
     }
     Ok(overtaken)
+}
+
+/// A `settle` names no account, and an instruction that settles at once does not name the counterparty's.
+fn moves_unnamed_accounts(transaction: &Transaction, fate: Fate) -> bool {
+    matches!(transaction, Transaction::Settle(_) | Transaction::Instruct(_))
+        && fate.outcome() == Some(Outcome::Settled)
 }
 
 /// A payment of a stated amount has none, since it means the same at any time.

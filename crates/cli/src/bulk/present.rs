@@ -6,27 +6,32 @@ use std::collections::{BTreeMap, HashMap};
 
 use anyhow::{Context, Result};
 use tallyrun_protocol::{
-    CertifiedNotice, Change, Digest, Entry, Height, Outcome, PartyId, What, api::PartyStatus,
+    CertifiedNotice, Change, Digest, Entry, Height, Mark, NewMark, Obligor, Outcome, PartyId,
+    Transaction, Waiver, What, api::PartyStatus,
 };
 
 use crate::{instructions, report, session::Session};
 
 #[derive(Default)]
 pub(super) struct Present {
-    /// The members whose instructions may have gone further, each with the height of its first.
+    /// The members whose rows may have gone further, each with the height of its first.
     members: BTreeMap<PartyId, Height>,
     /// By instruction: its end, and the obligation that it went into.
     ends: HashMap<Digest, (&'static str, Option<Digest>)>,
     obligations: HashMap<Digest, &'static str>,
+    /// By obligation: its sides, as its last event left them.
+    sides: HashMap<Digest, [Obligor; 2]>,
     is_unknown: bool,
 }
 
 impl Present {
     pub(super) fn watch(&mut self, entry: &Entry, outcome: Outcome, height: Height) {
-        if let Some((instruction, _)) = entry.transaction.instruction()
+        let instructing =
+            entry.transaction.instruction().map(|(instruction, _)| instruction.member);
+        if let Some(member) = instructing.or(waiver(entry).map(|waiver| waiver.member))
             && matches!(outcome, Outcome::Pending | Outcome::Matched)
         {
-            let first = self.members.entry(instruction.member).or_insert(height);
+            let first = self.members.entry(member).or_insert(height);
             *first = height.min(*first);
         }
     }
@@ -60,6 +65,9 @@ impl Present {
             self.ends.insert(ending.instruction.id(), (ending.end.name(), None));
         }
         for event in &notice.events {
+            if let What::Obligation { obligation, .. } = &event.what {
+                self.sides.insert(obligation.id, obligation.sides());
+            }
             match &event.what {
                 What::Instruction { end, instruction } => {
                     self.ends.insert(instruction.id(), (end.name(), instruction.obligation(*end)));
@@ -78,6 +86,7 @@ impl Present {
     pub(super) fn of(&self, entry: &Entry, outcome: Outcome) -> Option<&'static str> {
         match outcome {
             Outcome::Settled if report::ends_a_trade(&entry.transaction) => Some("done"),
+            Outcome::Pending if waiver(entry).is_some() => self.of_waiver(waiver(entry)?),
             Outcome::Pending | Outcome::Matched if self.is_unknown || !self.ends.is_empty() => {
                 let id = instructions::id_of(entry)?;
                 if self.is_unknown {
@@ -88,6 +97,27 @@ impl Present {
             }
             _ => None,
         }
+    }
+
+    /// Of one that waited for the other member's.
+    fn of_waiver(&self, Waiver { member, obligation, .. }: &Waiver) -> Option<&'static str> {
+        if self.is_unknown {
+            return Some("unknown");
+        }
+        let is_unmarked = |side: &Obligor| side.member == *member && side.mark == Mark::None;
+        match self.obligations.get(obligation).copied() {
+            Some("waived") => Some("done"),
+            end @ Some("settled" | "lapsed") => end,
+            _ => self.sides.get(obligation)?.iter().any(is_unmarked).then_some("withdrawn"),
+        }
+    }
+}
+
+/// Unless it takes a mark back.
+fn waiver(entry: &Entry) -> Option<&Waiver> {
+    match &entry.transaction {
+        Transaction::Waive(waiver) if waiver.mark != NewMark::None => Some(waiver),
+        _ => None,
     }
 }
 

@@ -15,6 +15,7 @@ use tempfile::SpooledTempFile;
 
 use super::{
     fates::Fate,
+    interrupt::Interrupt,
     journal::{self, Event, Journal, Results},
     payer::Stop,
     present::Present,
@@ -102,7 +103,8 @@ fn usual_path(file: &Path) -> PathBuf {
 pub(super) struct Report {
     path: PathBuf,
     csv: csv::Writer<SpooledTempFile>,
-    pub stopped: Option<Stop>,
+    interrupt: Interrupt,
+    stopped: Option<Stop>,
     present: Present,
     is_first_run: bool,
     /// How many results the journal had before this run.
@@ -122,6 +124,7 @@ impl Report {
         Ok(Self {
             csv: csv::Writer::from_writer(spool::scratch_beside(&path)?),
             path,
+            interrupt: Interrupt::listen()?,
             stopped: None,
             present: Present::default(),
             is_first_run: !journal.has_signed(),
@@ -132,6 +135,20 @@ impl Report {
             counts: BTreeMap::new(),
             counts_now: BTreeMap::new(),
         })
+    }
+
+    /// Does all of a run's sending, until that ends or is interrupted.
+    pub(super) async fn run(
+        &mut self,
+        journal: &mut Journal,
+        session: &Session,
+        work: impl AsyncFnOnce(&mut Journal) -> Result<Option<Stop>>,
+    ) -> Result<()> {
+        self.stopped = self.interrupt.or(work(journal)).await?;
+        if self.stopped.is_some() {
+            journal.doubt_if_an_epoch_has_ended(&session.client.verifier().epochs());
+        }
+        Ok(())
     }
 
     /// The results of a first run are fresh, so it asks nothing.
@@ -152,11 +169,17 @@ impl Report {
                 self.present.watch(&entry, outcome, height);
             }
         }
-        tokio::select! {
-            asked = self.present.ask(session) => if let Err(error) = asked {
-                output::note(format!("warning: cannot tell what has become of the instructions: {error:#}"));
-            },
-            _ = tokio::signal::ctrl_c() => self.stopped = Some(Stop::not_known("interrupted")),
+        let ask = async {
+            if let Err(error) = self.present.ask(session).await {
+                output::note(format!(
+                    "warning: cannot tell what has become of the instructions: {error:#}"
+                ));
+            }
+            Ok(None)
+        };
+        self.stopped = self.interrupt.or(ask).await?;
+        if self.stopped.is_some() {
+            self.present.give_up();
         }
         Ok(())
     }

@@ -14,6 +14,7 @@ use super::{
 use crate::{
     assets::{self, Assets},
     linked,
+    premises::Written,
     table::{Cells, MAY_BE_CUT, Others, Table},
 };
 
@@ -46,7 +47,7 @@ impl Reading<'_> {
     pub(super) fn read(
         &self,
         source: impl Read,
-        mut keep: impl FnMut(&Entry) -> Result<()>,
+        mut keep: impl FnMut(&Entry, Written) -> Result<()>,
     ) -> Result<()> {
         let name = self.path.display();
         let others = if self.is_new { Others::Named(self.ignored) } else { Others::AsBefore };
@@ -59,7 +60,7 @@ impl Reading<'_> {
             rows += 1;
             // A bad row ends its group, so that those after it are not blamed too.
             let mut group = std::mem::take(&mut open);
-            let entry = self.entry(cells, rows as u64, &mut total)?;
+            let (entry, written) = self.entry(cells, rows as u64, &mut total)?;
             if self.is_new {
                 group.rules.add(&entry.transaction).context("linked")?;
             }
@@ -74,7 +75,7 @@ impl Reading<'_> {
             } else {
                 group.rules.finish().context("linked")?;
             }
-            keep(&entry)
+            keep(&entry, written)
         })?;
         ensure!(open.rows == 0, "{name}: {}", Malformed::OpenLink);
         ensure!(rows > 0, "{name} has no rows below its header");
@@ -86,7 +87,7 @@ impl Reading<'_> {
         self.totals.check(rows, total).map_err(|error| anyhow!("{name}: {error}; {remedy}"))
     }
 
-    fn entry(&self, cells: &Cells, number: u64, total: &mut Sum) -> Result<Entry> {
+    fn entry(&self, cells: &Cells, number: u64, total: &mut Sum) -> Result<(Entry, Written)> {
         let Self { assets, totals, .. } = *self;
         let mut row = Row::new(cells)?;
         let flags = [("linked", row.linked), ("hold", row.hold)];
@@ -117,7 +118,9 @@ impl Reading<'_> {
                 total.add(text.parse()?);
             }
         }
-        Ok(entry)
+        let [asset, currency] =
+            [amounts.quantity, amounts.cash].map(|amount| amount.map(|(_, unit)| unit.asset));
+        Ok((entry, Written { asset, currency }))
     }
 }
 

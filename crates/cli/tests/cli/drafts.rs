@@ -48,8 +48,8 @@ fn a_draft_that_changes_after_it_was_read_is_not_signed() {
     draft["content"]["entries"][0]["linked"] = json!(false);
     shell.write("swap.json", &draft.to_string());
 
-    let unread = shell.expect(1, "sign swap.json --key victim.key");
-    assert!(unread.contains("nothing was signed"), "{unread}");
+    let unread = shell.expect(6, "sign swap.json --key victim.key");
+    assert!(unread.contains("by adding that id as --id"), "{unread}");
     let sign = format!("sign swap.json --key victim.key --id {}", read.as_str().unwrap());
     shell.fails(&sign, "not the draft that you read");
     assert_eq!(shell.read("swap.json"), draft.to_string());

@@ -50,6 +50,12 @@ impl Fields {
         Ok(())
     }
 
+    /// Whether anything is at or below this path.
+    pub(super) fn has(&self, path: &str) -> bool {
+        let mut rests = self.0.iter().filter_map(|field| field.path.strip_prefix(path));
+        rests.any(|rest| rest.is_empty() || rest.starts_with('/'))
+    }
+
     pub(super) fn all(&mut self, path: &str) -> Vec<Field> {
         self.0.extract_if(.., |field| field.path == path).collect()
     }

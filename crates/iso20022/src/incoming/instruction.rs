@@ -120,7 +120,7 @@ impl SettlementInstruction {
     fn read_the_rest(reference: Reference, mut fields: Fields) -> Result<Self, Reason> {
         check_conditions(&mut fields)?;
         let (side, is_against_payment) = fields.movement("SttlmTpAndAddtlParams")?;
-        let (quantity, is_face_amount) = quantity(&mut fields)?;
+        let (quantity, is_face_amount) = quantity(&mut fields, "QtyAndAcctDtls")?;
         let [own, other] = match side {
             Side::Deliver => ["DlvrgSttlmPties", "RcvgSttlmPties"],
             Side::Receive => ["RcvgSttlmPties", "DlvrgSttlmPties"],
@@ -132,11 +132,15 @@ impl SettlementInstruction {
             common_id: fields
                 .reference("SttlmTpAndAddtlParams/CmonId")?
                 .filter(|id| id.as_str() != "NONREF"),
-            earlier: links.iter().filter_map(|link| link.text.parse().ok()).collect(),
+            earlier: links
+                .iter()
+                .filter(|link| link.text != "NONREF")
+                .filter_map(|link| link.text.parse().ok())
+                .collect(),
             side,
-            trade_date: trade_date(&mut fields)?,
-            settlement: settlement(&mut fields)?,
-            isin: isin(&mut fields)?,
+            trade_date: trade_date(&mut fields, "TradDtls")?,
+            settlement: settlement(&mut fields, "TradDtls")?,
+            isin: isin(&mut fields, "FinInstrmId/ISIN")?,
             quantity,
             is_face_amount,
             payment: payment(&mut fields, side, is_against_payment)?,
@@ -174,21 +178,21 @@ fn check_conditions(fields: &mut Fields) -> Result<(), Reason> {
     Ok(())
 }
 
-fn isin(fields: &mut Fields) -> Result<String, Reason> {
-    let isin = fields.required("FinInstrmId/ISIN", "DSEC")?;
+pub(super) fn isin(fields: &mut Fields, path: &str) -> Result<String, Reason> {
+    let isin = fields.required(path, "DSEC")?;
     if !is_isin(&isin) {
         return Err(Reason::new(
             "DSEC",
-            format!("FinInstrmId/ISIN: `{isin:.40}` has a wrong form or check digit"),
+            format!("{path}: `{isin:.40}` has a wrong form or check digit"),
         ));
     }
     Ok(isin)
 }
 
 /// And whether it is a face amount.
-fn quantity(fields: &mut Fields) -> Result<(String, bool), Reason> {
-    let units = "QtyAndAcctDtls/SttlmQty/Qty/Unit";
-    for path in [units, "QtyAndAcctDtls/SttlmQty/Qty/FaceAmt"] {
+pub(super) fn quantity(fields: &mut Fields, parent: &str) -> Result<(String, bool), Reason> {
+    let units = &format!("{parent}/SttlmQty/Qty/Unit");
+    for path in [units, &format!("{parent}/SttlmQty/Qty/FaceAmt")] {
         if let Some(text) = fields.optional(path)? {
             return Ok((above_zero(&text, path, "DQUA")?, path != units));
         }
@@ -233,7 +237,7 @@ fn above_zero(text: &str, path: &str, code: &str) -> Result<String, Reason> {
 }
 
 /// The shortest form of an `xs:decimal` that is not negative.
-fn decimal(text: &str) -> Option<String> {
+pub(super) fn decimal(text: &str) -> Option<String> {
     let unsigned = text.strip_prefix('+').unwrap_or(text);
     let (whole, fraction) = unsigned.split_once('.').unwrap_or((unsigned, ""));
     let mut digits = whole.bytes().chain(fraction.bytes()).peekable();
@@ -245,23 +249,23 @@ fn decimal(text: &str) -> Option<String> {
 }
 
 /// Of a time, only the date counts, as it is written.
-fn trade_date(fields: &mut Fields) -> Result<Timestamp, Reason> {
-    let text = match fields.optional("TradDtls/TradDt/Dt/DtTm")? {
+pub(super) fn trade_date(fields: &mut Fields, parent: &str) -> Result<Timestamp, Reason> {
+    let text = match fields.optional(&format!("{parent}/TradDt/Dt/DtTm"))? {
         Some(time) => time.split('T').take(1).collect(),
-        None => fields.required("TradDtls/TradDt/Dt/Dt", "DTRD")?,
+        None => fields.required(&format!("{parent}/TradDt/Dt/Dt"), "DTRD")?,
     };
     midnight(&text)
-        .ok_or_else(|| Reason::new("DTRD", format!("TradDtls/TradDt: `{text:.40}` is not a date")))
+        .ok_or_else(|| Reason::new("DTRD", format!("{parent}/TradDt: `{text:.40}` is not a date")))
 }
 
-fn settlement(fields: &mut Fields) -> Result<When, Reason> {
+pub(super) fn settlement(fields: &mut Fields, parent: &str) -> Result<When, Reason> {
     let wrong =
-        |text, form| Reason::new("DDAT", format!("TradDtls/SttlmDt: `{text:.40}` is not {form}"));
-    if let Some(text) = fields.optional("TradDtls/SttlmDt/Dt/DtTm")? {
+        |text, form| Reason::new("DDAT", format!("{parent}/SttlmDt: `{text:.40}` is not {form}"));
+    if let Some(text) = fields.optional(&format!("{parent}/SttlmDt/Dt/DtTm"))? {
         let time = text.parse().ok().and_then(block_time);
         return time.map(When::Exactly).ok_or_else(|| wrong(text, "a time with its zone"));
     }
-    let text = fields.required("TradDtls/SttlmDt/Dt/Dt", "DDAT")?;
+    let text = fields.required(&format!("{parent}/SttlmDt/Dt/Dt"), "DDAT")?;
     midnight(&text).map(When::Day).ok_or_else(|| wrong(text, "a date"))
 }
 
@@ -280,7 +284,7 @@ fn block_time(time: jiff::Timestamp) -> Option<Timestamp> {
 }
 
 /// The names of the first party of a chain. The depository, its account and its clients are remarks.
-fn party(fields: &mut Fields, chain: &str) -> Result<Vec<String>, Reason> {
+pub(super) fn party(fields: &mut Fields, chain: &str) -> Result<Vec<String>, Reason> {
     let mut names = Vec::new();
     for form in ["LEI", "Id/AnyBIC", "Id/PrtryId/Id", "Id/NmAndAdr/Nm"] {
         let path = format!("{chain}/Pty1/{form}");

@@ -1,115 +1,116 @@
 //! What a sese.020 comes to: a `cancel` while its instruction is pending, and a `waive` once that has matched.
 //!
-//! Which of the two applies is one validator's word. The ledger refuses the wrong one, and the other is tried then.
+//! Which of the two applies, and whether the member has stopped the trade, is what f+1 validators agree on.
 
 use std::collections::HashMap;
 
 use anyhow::{Context, Result};
-use futures::{StreamExt, TryStreamExt, stream};
-use tallyrun_iso20022::{
-    Names,
-    incoming::{CancellationRequest, Reason, Request, Subject},
-};
-use tallyrun_protocol::{
-    Entry, Instruction, NewMark, Obligation, Outcome, Transaction, Waiver, api::ObligationFilter,
-};
+use tallyrun_iso20022::incoming::{CancellationRequest, Reason};
+use tallyrun_protocol::{Entry, Instruction, NewMark, Obligation, Outcome, Transaction, Waiver};
 
 use super::{
-    history::{Decision, History, Message},
+    book::Book,
+    history::{Decision, History, Message, Run},
     inbox::Arrival,
-    instructing::Book,
+    terms::Vocabulary,
+    twins,
 };
-use crate::session::Session;
+use crate::{premises, session::Session};
 
-/// What may be sent for a request now.
-#[derive(Clone, Copy)]
+/// The code for a request that describes another instruction than the one which it names.
+pub(super) const CONTRADICTS: &str = "NRGM";
+
+#[derive(Clone, Copy, PartialEq, Eq)]
 enum Try {
-    Either,
-    Cancel,
-    Waive,
+    /// It is new, or the member has asked for another try.
+    Asked,
+    /// The last was overtaken, by the match or by a part's settlement.
+    IfStillOwed,
 }
 
 pub(super) async fn decide(
-    arrivals: &mut [Arrival],
+    arrivals: &[Arrival],
     history: &History<'_>,
-    again: bool,
-    names: &Names,
+    (run, again): (Run, bool),
+    vocabulary: &Vocabulary,
     session: &Session,
 ) -> Result<Vec<Message>> {
-    let mut due = Vec::new();
-    for arrival in arrivals {
-        if let Ok(Request::Cancel(request)) = &arrival.request
-            && let Some(next) = next_try(arrival.latest, history, again)
-        {
-            due.push((request.clone(), next, arrival));
-        }
-    }
+    let due = Vec::from_iter(arrivals.iter().filter_map(|arrival| {
+        let request = arrival.request.as_ref().ok()?.cancellation()?;
+        Some((arrival, request, next_try(arrival, history, again)?))
+    }));
     if due.is_empty() {
         return Ok(Vec::new());
     }
     let book = Book::of(history);
-    let consider = async |request: &CancellationRequest, next| match target(request, &book, names) {
-        Ok(instruction) => {
-            let entry = transaction(instruction, next, session).await?.map(Entry::new);
-            anyhow::Ok(entry.map(|entry| Decision::Sent(entry.with_reference(request.reference))))
-        }
-        Err(reason) => Ok(Some(Decision::Refused(reason))),
-    };
-    let decisions: Vec<_> = stream::iter(&due)
-        .map(|(request, next, _)| consider(request, *next))
-        .buffered(64)
-        .try_collect()
-        .await?;
+    let targets = Vec::from_iter(due.iter().map(|(arrival, request, _)| {
+        let age = arrival.latest.map_or(run, |nth| history.age(nth));
+        target(request, age, history, &book, vocabulary)
+    }));
+    let ids = Vec::from_iter(targets.iter().flatten().map(premises::obligation_of));
+    let owed = premises::agreed(ids, session).await;
+    let owed = owed.context("cannot find out whether an instruction has matched")?;
 
-    // The requests that the ledger has taken, or is yet to judge.
-    let standing = history.messages.iter().zip(0..).filter(|&(message, nth)| {
-        matches!(message.subject, Some(Subject::Cancellation(_)))
-            && message.entry().is_some()
-            && history.has_succeeded(nth)
-    });
-    let mut standing: HashMap<_, _> =
-        standing.map(|(message, nth)| (message.subject, nth)).collect();
     let mut messages = Vec::new();
-    for ((_, _, arrival), decision) in due.into_iter().zip(decisions) {
-        let Some(mut decision) = decision else { continue };
-        let nth = history.messages.len() + messages.len();
-        if let Decision::Sent(_) = decision {
-            let first = *standing.entry(arrival.subject()).or_insert(nth);
-            decision = if first == nth { decision } else { Decision::Repeats(first) };
+    let mut sent_now = HashMap::new();
+    let mut waived = Vec::new();
+    for ((arrival, request, next), target) in due.into_iter().zip(targets) {
+        let reference = request.reference;
+        let obligation = target.as_ref().ok().and_then(|it| owed.get(&premises::obligation_of(it)));
+        if next == Try::IfStillOwed && obligation.is_none() {
+            continue;
         }
-        messages.push(arrival.decided(decision, nth));
+        // While the trade is owed, an earlier waiver may have been taken back.
+        let earlier = book.given_up(reference).filter(|_| obligation.is_none());
+        let decision = match (target, sent_now.get(&reference).copied().or(earlier)) {
+            (Err(reason), _) => Decision::Refused(reason),
+            (Ok(_), Some(nth)) => Decision::Repeats(nth),
+            (Ok(instruction), None) => {
+                sent_now.insert(reference, history.messages.len() + messages.len());
+                waived.extend(obligation.map(|&obligation| (reference, obligation)));
+                let entry = Entry::new(transaction(&instruction, obligation));
+                Decision::Sent(entry.with_reference(reference))
+            }
+        };
+        messages.push(arrival.decided(decision, run));
     }
+    twins::warn(&waived, &book, session).await;
     Ok(messages)
 }
 
-fn next_try(latest: Option<usize>, history: &History, again: bool) -> Option<Try> {
-    let Some(nth) = latest else { return Some(Try::Either) };
+fn next_try(arrival: &Arrival, history: &History, again: bool) -> Option<Try> {
+    let Some(nth) = arrival.latest else { return Some(Try::Asked) };
     match history.outcome(nth) {
         Some(Outcome::UnknownInstruction | Outcome::BadPart | Outcome::ObligationTaken) => {
-            Some(Try::Waive)
+            Some(Try::IfStillOwed)
         }
-        Some(Outcome::UnknownObligation) => Some(Try::Cancel),
-        _ => (again && !history.has_succeeded(nth)).then_some(Try::Either),
+        // A request has no id, so a second one may have the bytes and the name of the first.
+        Some(Outcome::Pending) => {
+            arrival.is_rewritten_since(&history.messages[nth]).then_some(Try::Asked)
+        }
+        _ => (again && !history.has_succeeded(nth)).then_some(Try::Asked),
     }
 }
 
 fn target(
     request: &CancellationRequest,
+    age: Run,
+    history: &History,
     book: &Book,
-    names: &Names,
+    vocabulary: &Vocabulary,
 ) -> Result<Instruction, Reason> {
     let sent = book.latest(request.reference);
     let sent =
         sent.ok_or_else(|| Reason::new("NRGN", "TxId: this folder has sent no such instruction"))?;
-    let instruction = sent.side.instruction;
-    let is_its_account = |name: &String| names.account(name) == Some(instruction.account);
-    if (request.side, request.is_against_payment) != (instruction.side, instruction.cash > 0)
-        || !request.account.as_ref().is_none_or(is_its_account)
-    {
-        return Err(Reason::new(
-            "NRGM",
-            "the instruction with this TxId has another direction, payment or account",
-        ));
+    if age < history.age(sent.nth) {
+        let remedy = "to cancel that, put a request into a file of another name";
+        let text = format!("it is older than the instruction with this TxId; {remedy}");
+        return Err(Reason::new("NRGN", text));
+    }
+    let own_cash = history.messages[sent.nth].own_cash;
+    if let Some(term) = vocabulary.contradiction(request, &sent.side, own_cash) {
+        let text = format!("the instruction with this TxId has another {term}");
+        return Err(Reason::new(CONTRADICTS, text));
     }
     match (sent.failure, book.holder(&sent.side)) {
         (Some(outcome), _) => Err(Reason::other(format!(
@@ -118,29 +119,19 @@ fn target(
         (None, Some(holder)) if holder != request.reference => {
             Err(Reason::other(format!("that instruction was replaced by {holder:?}")))
         }
-        (None, _) => Ok(instruction),
+        (None, _) => Ok(sent.side.instruction),
     }
 }
 
-async fn transaction(
-    instruction: Instruction,
-    next: Try,
-    session: &Session,
-) -> Result<Option<Transaction>> {
-    let Instruction { member, counterparty, trade, .. } = instruction;
-    let obligation = Obligation::id_of_trade([member, counterparty], trade);
-    let filter = ObligationFilter { id: Some(obligation), ..ObligationFilter::default() };
-    let listed = session.client.obligations(filter, session.timeout).await;
-    let listed = listed.context("cannot find out whether an instruction has matched")?.list.pop();
-    Ok(match (next, listed) {
-        (Try::Cancel, _) | (Try::Either, None) => {
-            Some(Transaction::Cancel(instruction.cancellation().into()))
-        }
-        (Try::Waive, None) => None,
-        (Try::Waive | Try::Either, Some(listed)) => {
-            let Obligation { quantity, cash, .. } = listed.obligation;
-            let mark = NewMark::Waived { quantity, cash, last: false };
-            Some(Transaction::Waive(Waiver { member, obligation, mark }.into()))
-        }
-    })
+fn transaction(instruction: &Instruction, obligation: Option<&Obligation>) -> Transaction {
+    let Some(owed) = obligation else {
+        return Transaction::Cancel(instruction.cancellation().into());
+    };
+    let member = instruction.member;
+    // A stop gives the trade up too, and a waiver would lift it.
+    let mark = match premises::is_stopped_by(owed, member) {
+        true => NewMark::Stopped,
+        false => NewMark::Waived { quantity: owed.quantity, cash: owed.cash, last: false },
+    };
+    Transaction::Waive(Waiver { member, obligation: owed.id, mark }.into())
 }

@@ -1,14 +1,26 @@
 //! The messages that a folder's journal has taken, and what became of each.
 
+use std::{collections::HashMap, time::SystemTime};
+
 use serde::{Deserialize, Serialize};
 use tallyrun_iso20022::incoming::{Reason, Subject};
-use tallyrun_protocol::{DatedInstruction, Digest, Entry, Outcome, Timestamp, Transaction};
+use tallyrun_protocol::{
+    DatedInstruction, Digest, Entry, Outcome, Reference, Timestamp, Transaction,
+};
 
+use super::likeness::Particulars;
 use crate::bulk::{fates::Fate, journal::Journal};
 
-#[derive(Serialize, Deserialize)]
+/// A run of `submit`, by how many messages the journal had before it.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(super) struct Run(pub usize);
+
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Message {
     pub(super) time: Timestamp,
+    /// Release 0.4.0 did not record it, so each of its lines counts as a run.
+    #[serde(default)]
+    pub(super) run: Option<Run>,
     pub(super) file: String,
     pub(super) content: Digest,
     pub(super) subject: Option<Subject>,
@@ -16,9 +28,18 @@ pub(crate) struct Message {
     /// Its own amount, if it was sent with the counterparty's.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) own_cash: Option<u64>,
+    /// The terms of an instruction that was understood, but refused.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) refused_terms: Option<Box<DatedInstruction>>,
+    /// The `TxId`s that it corrects.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(super) links: Vec<Reference>,
+    /// When the file of a request to cancel was written.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) written: Option<SystemTime>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(super) enum Decision {
     /// It is the journal's next row.
@@ -26,13 +47,61 @@ pub(super) enum Decision {
     /// It says the same as the message at this place, which was sent.
     Repeats(usize),
     Refused(Reason),
+    /// It was to be sent, but no envelope with it can settle. It counts as never decided.
+    Dropped,
 }
 
 impl Message {
+    /// Adds the messages of one line of the journal.
+    pub(crate) fn append(all: &mut Vec<Self>, line: Vec<Self>) {
+        let run = Some(Run(all.len()));
+        all.extend(line.into_iter().map(|message| Self { run: message.run.or(run), ..message }));
+    }
+
+    /// Drops up to `count` rows after the first `kept`, and the messages that repeat them.
+    pub(crate) fn drop_rows(all: &mut [Self], kept: usize, count: usize) {
+        let rows = all.iter_mut().filter(|message| message.entry().is_some());
+        rows.skip(kept).take(count).for_each(|message| message.decision = Decision::Dropped);
+        for nth in 0..all.len() {
+            if let Decision::Repeats(earlier) = all[nth].decision
+                && all.get(earlier).is_some_and(Self::is_dropped)
+            {
+                all[nth].decision = Decision::Dropped;
+            }
+        }
+    }
+
+    pub(super) fn is_dropped(&self) -> bool {
+        matches!(self.decision, Decision::Dropped)
+    }
+
+    pub(super) fn run(&self) -> Run {
+        self.run.expect("it was appended to a journal")
+    }
+
+    /// Keeps as much of an instruction's own terms as its decision lacks.
+    pub(super) fn with_terms(mut self, terms: Option<&DatedInstruction>) -> Self {
+        let cash = self
+            .instruction()
+            .zip(terms)
+            .map(|(sent, own)| [sent, own].map(|it| it.instruction.cash));
+        self.own_cash = cash.and_then(|[sent, own]| (sent != own).then_some(own));
+        if let Decision::Refused(_) = self.decision {
+            self.refused_terms = terms.copied().map(Box::new);
+        }
+        self
+    }
+
+    pub(super) fn particulars(&self) -> Option<Particulars> {
+        let mut side = *self.instruction().or(self.refused_terms.as_deref())?;
+        side.instruction.cash = self.own_cash.unwrap_or(side.instruction.cash);
+        Some(Particulars::of(&side))
+    }
+
     pub(super) fn entry(&self) -> Option<&Entry> {
         match &self.decision {
             Decision::Sent(entry) => Some(entry),
-            Decision::Repeats(_) | Decision::Refused(_) => None,
+            Decision::Repeats(_) | Decision::Refused(_) | Decision::Dropped => None,
         }
     }
 
@@ -48,14 +117,31 @@ pub(super) struct History<'a> {
     pub messages: &'a [Message],
     /// For each of them that is a row.
     fates: Vec<Option<Fate>>,
+    ages: Vec<Run>,
 }
 
 impl<'a> History<'a> {
     pub(super) fn of(journal: &'a Journal) -> Self {
-        let mut rows = journal.fates();
-        let fates =
-            journal.messages.iter().map(|message| message.entry().and_then(|_| rows.next()));
-        Self { fates: fates.collect(), messages: &journal.messages }
+        let mut rows = journal.fates().map(|mut fate| {
+            // A request whose mark was there already stands just as if it had set it.
+            if let Fate::Certified { outcome: outcome @ Outcome::AlreadyMarked, .. } = &mut fate {
+                *outcome = Outcome::Pending;
+            }
+            fate
+        });
+        let messages = &journal.messages;
+        let fates = messages.iter().map(|message| message.entry().and_then(|_| rows.next()));
+        let mut first_runs = HashMap::with_capacity(messages.len());
+        let ages = messages.iter().map(|message| match message.decision {
+            Decision::Dropped => message.run(),
+            _ => *first_runs.entry((&message.file, message.content)).or_insert(message.run()),
+        });
+        Self { fates: fates.collect(), ages: ages.collect(), messages }
+    }
+
+    /// The run that first decided on these bytes under this name.
+    pub(super) fn age(&self, nth: usize) -> Run {
+        self.ages[nth]
     }
 
     /// Its own row, or the one that it repeats.
@@ -79,8 +165,7 @@ impl<'a> History<'a> {
 
 /// The place of the first message whose row has no result in the journal.
 pub(super) fn first_unfinished(journal: &Journal) -> usize {
-    let finished = journal.certified.iter().map(|certified| certified.result.outcomes.len()).sum();
     let mut rows =
         journal.messages.iter().enumerate().filter(|(_, message)| message.entry().is_some());
-    rows.nth(finished).map_or(journal.messages.len(), |(nth, _)| nth)
+    rows.nth(journal.certified_rows()).map_or(journal.messages.len(), |(nth, _)| nth)
 }

@@ -5,21 +5,23 @@ use std::{
     fs::{self, File},
     io::{self, ErrorKind, Read},
     path::Path,
+    time::{Duration, SystemTime},
 };
 
 use anyhow::{Context, Result};
 use rayon::prelude::*;
 use tallyrun_iso20022::incoming::{MAX_BYTES, Refusal, Request, Subject};
-use tallyrun_protocol::{Digest, printable};
+use tallyrun_protocol::{Digest, Reference, printable};
 
-use super::history::{Decision, Message};
+use super::history::{Decision, Message, Run};
 use crate::output;
 
 pub(super) struct Arrival {
     pub file: String,
     pub content: Digest,
     pub request: Result<Request, Refusal>,
-    /// The place in the journal of the last decision on these bytes under this name.
+    written: SystemTime,
+    /// The place in the journal of the last decision on these bytes under this name, as [`recall`] found it.
     pub latest: Option<usize>,
 }
 
@@ -30,37 +32,60 @@ impl Arrival {
             .map_or_else(|refusal| refusal.subject, |request| Some(request.subject()))
     }
 
-    /// `nth` is the place that the message will have in the journal.
-    pub(super) fn decided(&mut self, decision: Decision, nth: usize) -> Message {
-        self.latest = Some(nth);
+    pub(super) fn links(&self) -> &[Reference] {
+        match &self.request {
+            Ok(Request::Instruct(instruction)) => &instruction.earlier,
+            _ => &[],
+        }
+    }
+
+    pub(super) fn is_rewritten_since(&self, request: &Message) -> bool {
+        let taken = SystemTime::UNIX_EPOCH + Duration::from_millis(request.time.0 + 1);
+        request.written.map_or(self.written > taken, |written| written != self.written)
+    }
+
+    pub(super) fn decided(&self, decision: Decision, run: Run) -> Message {
         Message {
             time: tallyrun_client::now(),
+            run: Some(run),
             file: self.file.clone(),
             content: self.content,
             subject: self.subject(),
             decision,
             own_cash: None,
+            refused_terms: None,
+            links: self.links().into(),
+            written: matches!(self.request, Ok(Request::Cancel(_))).then_some(self.written),
         }
     }
 }
 
-/// In the order of their names.
-pub(super) fn read(folder: &Path, taken: &[Message]) -> Result<Vec<Arrival>> {
-    let names = names(folder).with_context(|| format!("cannot read {}", folder.display()))?;
+/// Brings each arrival's `latest` up to date.
+pub(super) fn recall(arrivals: &mut [Arrival], taken: &[Message]) {
+    let decided = taken.iter().zip(0..).filter(|(message, _)| !message.is_dropped());
     let known: HashMap<_, _> =
-        taken.iter().map(|message| (&*message.file, message.content)).zip(0..).collect();
+        decided.map(|(message, nth)| ((&*message.file, message.content), nth)).collect();
+    for arrival in arrivals {
+        arrival.latest = known.get(&(&*arrival.file, arrival.content)).copied();
+    }
+}
+
+/// In the order of their names.
+pub(super) fn read(folder: &Path) -> Result<Vec<Arrival>> {
+    let names = names(folder).with_context(|| format!("cannot read {}", folder.display()))?;
     let read = |file: String| {
         let path = folder.join(&file);
         let mut bytes = Vec::with_capacity(8 << 10);
-        match File::open(&path)
-            .and_then(|file| file.take(MAX_BYTES as u64 + 1).read_to_end(&mut bytes))
-        {
+        let written = File::open(&path).and_then(|file| {
+            (&file).take(MAX_BYTES as u64 + 1).read_to_end(&mut bytes)?;
+            Ok(file.metadata()?.modified()?.max(SystemTime::UNIX_EPOCH))
+        });
+        let written = match written {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             read => read.with_context(|| format!("cannot read {}", path.display()))?,
         };
         let content = Digest::of_bytes("iso20022-message", &bytes);
-        let latest = known.get(&(&*file, content)).copied();
-        Ok(Some(Arrival { file, content, request: Request::parse(&bytes), latest }))
+        Ok(Some(Arrival { file, content, request: Request::parse(&bytes), written, latest: None }))
     };
     names.into_par_iter().filter_map(|file| read(file).transpose()).collect()
 }

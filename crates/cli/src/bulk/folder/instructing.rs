@@ -1,249 +1,255 @@
-//! Which instructions are new, and which trade id each gets.
+//! Which instructions are signed: only a trade's newest, and only if there is no doubt that it is.
 
-use std::collections::{HashMap, HashSet};
+use std::{collections::HashMap, hash::Hash};
 
-use tallyrun_iso20022::{
-    incoming::{Reason, Request, SettlementInstruction, Subject},
-    trade_id,
-};
-use tallyrun_protocol::{
-    DatedInstruction, Digest, Entry, Instruction, Outcome, PartyId, Reference, TradeId, Transaction,
-};
+use tallyrun_iso20022::incoming::{Reason, Request, SettlementInstruction};
+use tallyrun_protocol::{DatedInstruction, Digest, Entry, Outcome, Reference, Transaction};
 
 use super::{
-    history::{Decision, History, Message},
+    book::{Book, Sent, Slot, slot},
+    history::{Decision, History, Message, Run},
     inbox::Arrival,
-    terms::Terms,
+    intents::{Intents, Thread},
+    likeness::{Particulars, Retry, Rivals},
+    terms::{Due, Vocabulary},
 };
 
-/// What the ledger lets a member use once.
-pub(super) type Slot = (PartyId, PartyId, TradeId);
-
-/// The instructions of a folder's journal. All of its rows must have results.
-#[derive(Default)]
-pub(super) struct Book {
-    /// The last that was sent under each `TxId`.
-    latest: HashMap<Reference, Sent>,
-    /// The `TxId` of the last that the ledger has taken, or is yet to judge.
-    holders: HashMap<Slot, Reference>,
-    /// The ledger has called these used, as after the counterparty's cancellation.
-    spent: HashSet<Slot>,
-    /// By the first id of some terms: how many ids of those are known not to be free, and the latest
-    /// `first_seen` of those that have them.
-    counted: HashMap<Slot, (u64, usize)>,
-    /// The place of the first message with each `TxId`, even if that was refused.
-    first_seen: HashMap<Reference, usize>,
-    /// How many messages earlier runs have taken.
-    earlier_messages: usize,
-    /// The `TxId`s that the member has asked to cancel.
-    withdrawn: HashSet<Reference>,
+/// What stays the same throughout a run.
+pub(super) struct Instructor<'a> {
+    pub run: Run,
+    pub vocabulary: &'a Vocabulary,
     /// As [`super::tolerance::amounts`] gives them.
     pub amounts_to_take: HashMap<Digest, u64>,
 }
 
-#[derive(Clone, Copy)]
-pub(super) struct Sent {
-    nth: usize,
-    pub side: DatedInstruction,
-    own_cash: u64,
-    pub failure: Option<Outcome>,
+/// What becomes of a correction that would stand beside a live side of its trade.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum IfBlocked {
+    /// This run's requests to cancel are yet to be sent.
+    Wait,
+    Refuse,
 }
 
-pub(super) fn slot(side: &DatedInstruction) -> Slot {
-    let Instruction { member, counterparty, trade, .. } = side.instruction;
-    (member, counterparty, trade)
+/// An instruction that could be understood.
+struct Candidate<'a> {
+    /// Its place among those that are due.
+    place: usize,
+    file: &'a str,
+    message: &'a SettlementInstruction,
+    side: DatedInstruction,
+    terms: Particulars,
+    thread: &'a Thread<'a>,
+    age: Run,
+    /// It corrects the instruction that has its `CmonId`, and so takes that one's place on the ledger.
+    amends: bool,
 }
 
-impl Book {
-    pub(super) fn of(history: &History) -> Self {
-        let mut book = Self { earlier_messages: history.messages.len(), ..Self::default() };
-        for (nth, message) in history.messages.iter().enumerate() {
-            if let Some(Subject::Instruction(reference)) = message.subject {
-                book.first_seen.entry(reference).or_insert(nth);
-            }
-            match (message.subject, message.instruction()) {
-                (Some(Subject::Instruction(reference)), Some(&side)) => {
-                    let failure = history.outcome(nth).filter(|outcome| outcome.is_failure());
-                    let own_cash = message.own_cash.unwrap_or(side.instruction.cash);
-                    book.enter(reference, Sent { nth, side, own_cash, failure });
-                }
-                (subject, _) => book.note(subject),
-            }
-        }
-        book
-    }
-
-    /// Of any message that there is, taken or not.
-    pub(super) fn note(&mut self, subject: Option<Subject>) {
-        if let Some(Subject::Cancellation(reference)) = subject {
-            self.withdrawn.insert(reference);
-        }
-    }
-
-    pub(super) fn is_withdrawn(&self, subject: Option<Subject>) -> bool {
-        subject.is_some_and(|subject| self.withdrawn.contains(&subject.reference()))
-    }
-
-    pub(super) fn latest(&self, reference: Reference) -> Option<&Sent> {
-        self.latest.get(&reference)
-    }
-
-    pub(super) fn holder(&self, side: &DatedInstruction) -> Option<Reference> {
-        self.holders.get(&slot(side)).copied()
-    }
-
-    fn enter(&mut self, reference: Reference, sent: Sent) {
-        match sent.failure {
-            None => {
-                self.holders.insert(slot(&sent.side), reference);
-            }
-            Some(Outcome::DuplicateInstruction) => {
-                self.spent.insert(slot(&sent.side));
-            }
-            Some(_) => {}
-        }
-        self.latest.insert(reference, sent);
-    }
-
-    pub(super) fn decide(mut self, arrivals: Vec<&mut Arrival>, terms: Vec<Terms>) -> Vec<Message> {
-        let mut due = Vec::from_iter(arrivals.into_iter().zip(terms));
-        // New ones go first, so that one which is tried again can tell whether it has been replaced.
-        due.sort_by_cached_key(|(arrival, _)| {
-            self.first_seen.get(&arrival.subject()?.reference()).copied()
+impl Instructor<'_> {
+    /// A message for each that is due, but for those that wait.
+    pub(super) fn decide(
+        &self,
+        due: &[Due],
+        arrivals: &[Arrival],
+        history: &History,
+        if_blocked: IfBlocked,
+    ) -> Vec<Message> {
+        let mut book = Book::of(history);
+        let intents = Intents::of(history, arrivals, due, self.run);
+        let mut decisions = Vec::from_iter(
+            due.iter().map(|due| due.terms.as_ref().err().cloned().map(Decision::Refused)),
+        );
+        let mut left = Vec::from_iter(
+            due.iter()
+                .enumerate()
+                .filter_map(|(place, due)| Candidate::of(place, due, &intents, &book)),
+        );
+        left.retain(|it| {
+            decisions[it.place] = self.unless_newest(it, &intents, &book);
+            decisions[it.place].is_none()
         });
+        let ties = ties(&left, &book);
+        for (place, reason) in self.doubtful_retries(&left, &intents, &book).into_iter().chain(ties)
+        {
+            decisions[place] = Some(Decision::Refused(reason));
+        }
+
+        let mut live = HashMap::<usize, Vec<(Reference, Slot)>>::new();
+        for thread in intents.threads() {
+            if let Some(slot) = book.live(thread.reference) {
+                live.entry(thread.trade).or_default().push((thread.reference, slot));
+            }
+        }
+        let mut left = left.iter().peekable();
         let mut messages = Vec::with_capacity(due.len());
-        for ((arrival, terms), nth) in due.into_iter().zip(self.earlier_messages..) {
-            let own_cash = terms.as_ref().ok().map(|side| side.instruction.cash);
-            let decision = terms.and_then(|side| match &arrival.request {
-                Ok(Request::Instruct(message)) => self.take(message, side, nth),
-                _ => unreachable!("only an instruction has terms"),
+        for (place, (Due { arrival, terms }, decision)) in due.iter().zip(decisions).enumerate() {
+            let candidate = left.next_if(|it| it.place == place);
+            let decision = decision.or_else(|| {
+                let it = candidate.expect("all others were refused");
+                match live.get(&it.thread.trade).and_then(|live| it.blocked_by(live)) {
+                    Some(_) if if_blocked == IfBlocked::Wait => None,
+                    Some(reason) => Some(Decision::Refused(reason)),
+                    None => Some(self.take(it, history.messages.len() + messages.len(), &mut book)),
+                }
             });
-            let message = arrival.decided(decision.unwrap_or_else(Decision::Refused), nth);
-            let differs = |cash: &u64| {
-                message.instruction().is_some_and(|sent| sent.instruction.cash != *cash)
-            };
-            messages.push(Message { own_cash: own_cash.filter(differs), ..message });
+            let message = decision.map(|decision| arrival.decided(decision, self.run));
+            messages.extend(message.map(|message| message.with_terms(terms.as_ref().ok())));
         }
         messages
     }
 
-    fn take(
-        &mut self,
-        message: &SettlementInstruction,
-        side: DatedInstruction,
-        nth: usize,
-    ) -> Result<Decision, Reason> {
-        let reference = message.reference;
-        let earlier = self.latest(reference).map(|earlier| (*earlier, is_alike(earlier, side)));
-        let own_cash = side.instruction.cash;
-        let cash = self.amounts_to_take.get(&side.id()).copied();
-        let mut side = match earlier {
-            Some((Sent { nth, failure: None, .. }, true)) => return Ok(Decision::Repeats(nth)),
-            Some((Sent { nth, .. }, true)) if self.withdrawn.contains(&reference) => {
-                return Ok(Decision::Repeats(nth));
-            }
-            // The ledger may have this very trade, from a journal that was lost. Another id would double it.
-            Some((Sent { side, failure: Some(Outcome::DuplicateInstruction), .. }, true)) => side,
-            Some((Sent { failure: None | Some(Outcome::DuplicateInstruction), .. }, false)) => {
-                return Err(Reason::new(
-                    "REFE",
-                    "TxId: an instruction with other terms has had it; use a new one",
-                ));
-            }
-            _ if message.common_id.is_some() => self.with_common_id(message, side)?,
-            _ => self.with_free_id(message, side)?,
-        };
-        self.check_links(message, &side)?;
-        side.instruction.cash = cash.unwrap_or(side.instruction.cash);
-        self.enter(reference, Sent { nth, side, own_cash, failure: None });
-        Ok(Decision::Sent(
-            Entry::new(Transaction::InstructDated(side.into())).with_reference(reference),
-        ))
-    }
-
-    /// One that was meant as a correction must not become a second trade beside the first.
-    fn check_links(
+    /// Nothing, if this is what the member wants of its trade, and the ledger does not have it yet.
+    fn unless_newest<'a>(
         &self,
-        message: &SettlementInstruction,
-        side: &DatedInstruction,
-    ) -> Result<(), Reason> {
-        for &linked in message.earlier.iter().filter(|linked| !self.withdrawn.contains(linked)) {
-            if let Some(earlier) = self.latest(linked)
-                && self.holder(&earlier.side) == Some(linked)
-                && slot(&earlier.side) != slot(side)
-            {
-                let remedy = "cancel that, or for two trades leave the link out";
-                return Err(Reason::new(
-                    "INVL",
-                    format!("Lnkgs: this would not replace {linked:?}; {remedy}"),
-                ));
-            }
-        }
-        Ok(())
-    }
-
-    fn with_free_id(
-        &mut self,
-        message: &SettlementInstruction,
-        mut side: DatedInstruction,
-    ) -> Result<DatedInstruction, Reason> {
-        let first = slot(&side);
-        let (mut count, mut newest) = self.counted.get(&first).copied().unwrap_or_default();
-        loop {
-            side.instruction.trade = trade_id::derived(&side, message.trade_date, count)
-                .expect("the first id had this date");
-            if let Some(holder) = self.holder(&side) {
-                newest =
-                    newest.max(*self.first_seen.get(&holder).unwrap_or(&self.earlier_messages));
-            } else if !self.spent.contains(&slot(&side)) {
-                break;
-            }
-            count += 1;
-        }
-        self.counted.insert(first, (count, newest));
-        // The member may have answered a rejection with the same trade under a new `TxId`.
-        if self.first_seen.get(&message.reference).is_some_and(|&seen| seen < newest) {
-            return Err(Reason::new(
+        it: &Candidate<'a>,
+        intents: &Intents<'a>,
+        book: &Book,
+    ) -> Option<Decision> {
+        let refused = |code, text: String| Some(Decision::Refused(Reason::new(code, text)));
+        let fits = |request: &_| self.vocabulary.contradiction(request, &it.side, None).is_none();
+        // The member takes an amendment to have replaced the live side, which its request must then end.
+        let is_amendment = it.age == self.run && it.amends;
+        let withdrawal = it.thread.withdrawal(it.age, fits).filter(|_| !is_amendment);
+        let successor = intents.successor(it.thread, it.age);
+        match (it.on_the_ledger(book), successor, withdrawal) {
+            (Some(sent), ..) if sent.terms != it.terms => refused(
                 "REFE",
-                "since this failed, another with the same terms was sent; if they are two trades, give this a new TxId",
-            ));
+                "TxId: an instruction with other terms has had it; use a new one".into(),
+            ),
+            (Some(sent), ..) if sent.failure.is_none() || successor.or(withdrawal).is_some() => {
+                Some(Decision::Repeats(sent.nth))
+            }
+            (_, Some(file), _) => refused(
+                "REFE",
+                format!(
+                    "it is not sent, since {file} has a newer instruction for this trade; if they are two \
+                     trades, give this a new TxId and no link"
+                ),
+            ),
+            (_, _, Some(file)) => refused(
+                "OTHR",
+                format!(
+                    "it is not sent, since {file} asks to cancel it; to instruct it after all, give it a \
+                     new TxId"
+                ),
+            ),
+            (_, None, None) => None,
         }
-        Ok(side)
     }
 
-    /// It replaces an earlier one only if it says so, since it might be another trade.
-    fn with_common_id(
+    fn doubtful_retries(
         &self,
-        message: &SettlementInstruction,
-        mut side: DatedInstruction,
-    ) -> Result<DatedInstruction, Reason> {
-        let Some(holder) = self.holder(&side) else { return Ok(side) };
-        if !message.earlier.contains(&holder) {
-            let remedy = "to correct that, name it in Lnkgs/Ref/SctiesSttlmTxId";
-            return Err(Reason::new(
-                "IIND",
-                format!("CmonId: the instruction {holder:?} has had it; {remedy}"),
-            ));
+        candidates: &[Candidate],
+        intents: &Intents,
+        book: &Book,
+    ) -> Vec<(usize, Reason)> {
+        // One that keeps a trade id which is in use cannot become a second trade.
+        let retries = Vec::from_iter(candidates.iter().filter(|it| {
+            it.thread.versions[0].age < self.run && it.on_the_ledger(book).is_none() && !it.amends
+        }));
+        if retries.is_empty() {
+            return Vec::new();
         }
-        let earlier = self.latest[&holder].side;
-        let revision = earlier.dated.revision.checked_add(1);
-        side.dated.revision =
-            revision.ok_or_else(|| Reason::other("a trade can be corrected only 255 times"))?;
-        side.instruction.valid_until =
-            side.instruction.valid_until.max(earlier.instruction.valid_until);
-        Ok(side)
+        let by_id = |it: &&Candidate| Retry { terms: it.terms, since: it.thread.versions[0].age };
+        // A message that was mended since is itself the correction.
+        let by_text = |it: &&Candidate| Retry { terms: it.terms, since: it.age };
+        let rivals = Rivals::of(intents, book);
+        let resends = rivals.resends(&Vec::from_iter(retries.iter().map(by_id)));
+        let corrections = rivals.corrections(&Vec::from_iter(retries.iter().map(by_text)));
+        let refusal = |it: &&Candidate| {
+            let same = resends.get(&by_id(it)).map(|file| (file, "the same terms"));
+            let similar = corrections.get(&by_text(it)).map(|file| (file, "nearly the same terms"));
+            let (file, terms) = same.or(similar)?;
+            let remedy = "if they are two trades, give this a new TxId";
+            let text = format!("since this failed, {file} has come with {terms}; {remedy}");
+            Some((it.place, Reason::new("REFE", text)))
+        };
+        retries.iter().filter_map(refusal).collect()
+    }
+
+    fn take(&self, it: &Candidate, nth: usize, book: &mut Book) -> Decision {
+        let side = match it.on_the_ledger(book) {
+            // A copy, of which this run has just taken another.
+            Some(Sent { nth, failure: None, .. }) => return Decision::Repeats(nth),
+            // Another id would double the trade.
+            Some(sent) => Ok(sent.side),
+            None if it.message.common_id.is_some() => book.with_common_id(it.side, it.amends),
+            None => Ok(book.with_free_id(it.message, it.side)),
+        };
+        side.map_or_else(Decision::Refused, |mut side| {
+            if let Some(&cash) = self.amounts_to_take.get(&it.side.id()) {
+                side.instruction.cash = cash;
+            }
+            let (reference, run) = (it.message.reference, self.run);
+            book.enter(reference, Sent { nth, run, side, terms: it.terms, failure: None });
+            let entry = Entry::new(Transaction::InstructDated(side.into()));
+            Decision::Sent(entry.with_reference(reference))
+        })
     }
 }
 
-/// Whether their messages said the same.
-fn is_alike(sent: &Sent, mut later: DatedInstruction) -> bool {
-    let mut earlier = sent.side;
-    earlier.instruction.cash = sent.own_cash;
-    let [one, other] = [earlier, later].map(|side| side.instruction.trade);
-    later.instruction.trade = one;
-    later.instruction.valid_until = earlier.instruction.valid_until;
-    later.dated.revision = earlier.dated.revision;
-    earlier == later
-        && one.date() == other.date()
-        && trade_id::common_id(&one) == trade_id::common_id(&other)
+impl<'a> Candidate<'a> {
+    fn of(place: usize, due: &Due<'a>, intents: &'a Intents, book: &Book) -> Option<Self> {
+        let (Ok(Request::Instruct(message)), &Ok(side)) = (&due.arrival.request, &due.terms) else {
+            return None;
+        };
+        let thread = intents.thread(message.reference);
+        let (terms, age) = (Particulars::of(&side), thread.age(due.arrival));
+        let holder = message.common_id.and(book.holder(&side));
+        let amends = holder.is_some_and(|holder| intents.corrects(thread, holder));
+        Some(Self { place, file: &due.arrival.file, message, side, terms, thread, age, amends })
+    }
+
+    /// What the ledger has under its `TxId`. It may have one that it called a duplicate, from a journal that was lost.
+    fn on_the_ledger(&self, book: &Book) -> Option<Sent> {
+        let sent = book.latest(self.message.reference).copied();
+        sent.filter(|sent| matches!(sent.failure, None | Some(Outcome::DuplicateInstruction)))
+    }
+
+    /// Without a `CmonId` it gets one that is free.
+    fn slot(&self) -> Option<Slot> {
+        self.message.common_id.map(|_| slot(&self.side))
+    }
+
+    /// One that was meant as a correction must not become a second trade beside the first.
+    fn blocked_by(&self, live: &[(Reference, Slot)]) -> Option<Reason> {
+        let (other, _) = live.iter().find(|&&(_, slot)| Some(slot) != self.slot())?;
+        let remedy =
+            "cancel that, or if it has expired or is another trade, use a new TxId and no link";
+        Some(Reason::new("INVL", format!("Lnkgs: this would not replace {other:?}; {remedy}")))
+    }
+}
+
+/// Those between which only the names of their files could decide.
+fn ties(candidates: &[Candidate], book: &Book) -> Vec<(usize, Reason)> {
+    let free_slot = |it: &Candidate| it.slot().filter(|_| book.holder(&it.side).is_none());
+    let for_an_id = contenders(candidates, free_slot).map(|(place, file)| {
+        let remedy = "to correct that, name it in Lnkgs/Ref/SctiesSttlmTxId";
+        (place, Reason::new("IIND", format!("CmonId: {file} has it too; {remedy}")))
+    });
+    let for_a_trade = contenders(candidates, |it| Some(it.thread.trade)).map(|(place, file)| {
+        let remedy = "send the right one with a new TxId, or two trades without a link";
+        let text = format!("{file} has another instruction for this trade; {remedy}");
+        (place, Reason::new("REFE", text))
+    });
+    for_an_id.chain(for_a_trade).collect()
+}
+
+/// The place of each that shares its key with a different one which is no older, and the file of that one.
+fn contenders<'a, K: Eq + Hash>(
+    candidates: &'a [Candidate],
+    key: impl Fn(&Candidate) -> Option<K>,
+) -> impl Iterator<Item = (usize, &'a str)> {
+    let mut groups = HashMap::<K, Vec<&Candidate>>::new();
+    for it in candidates {
+        if let Some(key) = key(it) {
+            groups.entry(key).or_default().push(it);
+        }
+    }
+    candidates.iter().filter_map(move |it| {
+        let contends = |other: &&&Candidate| {
+            other.age >= it.age
+                && (other.message.reference, other.terms) != (it.message.reference, it.terms)
+        };
+        Some((it.place, groups[&key(it)?].iter().find(contends)?.file))
+    })
 }

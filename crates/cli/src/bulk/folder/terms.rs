@@ -1,18 +1,20 @@
-//! What a sese.023 means in the ledger's ids and units.
+//! What a message means in the ledger's ids and units.
 
 use std::collections::{BTreeSet, HashMap};
 
 use anyhow::{Context, Error, Result, ensure};
 use tallyrun_iso20022::{
     Names,
-    incoming::{Reason, Request, SettlementInstruction, When},
+    incoming::{CancellationRequest, Reason, Request, SettlementInstruction, When},
     trade_id,
 };
-use tallyrun_protocol::{AccountId, Dated, DatedInstruction, Instruction, PartyId, Transaction};
+use tallyrun_protocol::{
+    AccountId, Dated, DatedInstruction, Instruction, PartyId, Timestamp, Transaction,
+};
 
 use super::inbox::Arrival;
 use crate::{
-    assets::{Assets, Unproven},
+    assets::{Assets, Unit, Unproven},
     dates::SettlementDate,
     obligations,
     parties::Party,
@@ -22,6 +24,18 @@ use crate::{
 /// Without a `CmonId` it has the id of the first trade with its terms.
 pub(super) type Terms = Result<DatedInstruction, Reason>;
 
+/// A file that is to be decided on, unless it is a readable request to cancel.
+pub(super) struct Due<'a> {
+    pub arrival: &'a Arrival,
+    pub terms: Terms,
+}
+
+/// What the messages call things.
+pub(super) struct Vocabulary {
+    pub names: Names,
+    pub assets: Assets,
+}
+
 struct Resolver<'a> {
     names: &'a Names,
     assets: &'a Assets,
@@ -30,7 +44,7 @@ struct Resolver<'a> {
 
 /// It fails as a whole if the network could not be asked, since that is no reason to refuse a message for good.
 pub(super) async fn of_all(
-    arrivals: &[&mut Arrival],
+    arrivals: &[&Arrival],
     names: &Names,
     assets: &Assets,
     session: &Session,
@@ -54,6 +68,79 @@ pub(super) async fn of_all(
     messages.into_iter().map(resolve).collect()
 }
 
+/// Fails if a request names something that only the network's lists could explain, and those are missing.
+pub(super) fn check_known(
+    request: &CancellationRequest,
+    names: &Names,
+    assets: &Assets,
+) -> Result<()> {
+    let details = &request.details;
+    if details.isin.is_some() || details.quantity.is_some() || details.payment.is_some() {
+        assets.require_whole()?;
+    }
+    let resolver = Resolver { names, assets, owners: HashMap::new() };
+    match resolver.party(&details.counterparty_names) {
+        Err(error) if error.is::<Unproven>() => Err(error),
+        _ => Ok(()),
+    }
+}
+
+impl Vocabulary {
+    /// The first term that the request gives otherwise than the instruction has it.
+    pub(super) fn contradiction(
+        &self,
+        request: &CancellationRequest,
+        DatedInstruction { instruction, dated }: &DatedInstruction,
+        own_cash: Option<u64>,
+    ) -> Option<&'static str> {
+        let (Self { names, assets }, details) = (self, &request.details);
+        let resolver = Resolver { names, assets, owners: HashMap::new() };
+        let value = |asset, text| assets.with_decimals(asset).value(text).ok();
+        let account = |name: &str| names.account(name) == Some(instruction.account);
+        let security = |isin| resolver.security(isin).is_ok_and(|it| it.asset == instruction.asset);
+        let quantity = |text| value(instruction.asset, text) == Some(instruction.quantity);
+        let payment = details.payment.as_ref().is_none_or(|payment| {
+            let amount = value(dated.currency, &payment.amount);
+            assets.unit(&payment.currency).is_ok_and(|unit| unit.asset == dated.currency)
+                && amount.is_some_and(|it| it == instruction.cash || Some(it) == own_cash)
+        });
+        let trade_date = |date| trade_id::is_of_day(&instruction.trade, date);
+        let settlement = |when| is_then(when, dated.settle_at, assets);
+        let counterparty = details.counterparty_names.is_empty()
+            || resolver.party(&details.counterparty_names).ok() == Some(instruction.counterparty);
+        let agreements = [
+            ("direction", request.side == instruction.side),
+            ("kind of payment", request.is_against_payment == (instruction.cash > 0)),
+            ("account", request.account.as_deref().is_none_or(account)),
+            ("security", details.isin.as_deref().is_none_or(security)),
+            ("quantity", details.quantity.as_deref().is_none_or(quantity)),
+            ("amount", payment),
+            ("trade date", details.trade_date.is_none_or(trade_date)),
+            ("settlement date", details.settlement.is_none_or(settlement)),
+            ("counterparty", counterparty),
+        ];
+        agreements.into_iter().find(|&(_, agrees)| !agrees).map(|(term, _)| term)
+    }
+}
+
+/// A bare date also fits an instruction with a time of its own, if that is on this day in some zone.
+fn is_then(when: When, settle_at: Timestamp, assets: &Assets) -> bool {
+    const HOUR_MS: u64 = Timestamp::DAY_MS / 24;
+    match when {
+        When::Day(midnight) if settle_at.0 % Timestamp::DAY_MS != assets.settlement_time_ms => {
+            midnight <= settle_at + 14 * HOUR_MS && settle_at < midnight + 36 * HOUR_MS
+        }
+        _ => block_time(when, assets) == settle_at,
+    }
+}
+
+fn block_time(when: When, assets: &Assets) -> Timestamp {
+    match when {
+        When::Day(midnight) => SettlementDate::Day(midnight).block_time(assets),
+        When::Exactly(time) => time,
+    }
+}
+
 /// Makes an error the [`Reason`] for a refusal, unless another try may mend it.
 fn refusal(code: &str, element: &str) -> impl Fn(Error) -> Error {
     move |error| match error.is::<Unproven>() {
@@ -69,10 +156,7 @@ impl Resolver<'_> {
         let member = self.member(message, account).map_err(refusal("SAFE", "your own side"))?;
         let counterparty =
             self.party(&message.counterparty_names).map_err(refusal("ICAG", "Pty1"))?;
-        let unit = match self.names.securities.id(&message.isin) {
-            Some(asset) => self.assets.with_decimals(asset),
-            None => self.assets.unit(&message.isin).map_err(refusal("DSEC", "ISIN"))?,
-        };
+        let unit = self.security(&message.isin).map_err(refusal("DSEC", "ISIN"))?;
         let is_bond = self.names.bonds.name(unit.asset).is_some();
         let remedy = "SttlmQty: give FaceAmt for what the table of names calls a bond, and Unit for all else";
         ensure!(message.is_face_amount == is_bond, Reason::new("DQUA", remedy));
@@ -88,10 +172,7 @@ impl Resolver<'_> {
             }
             None => (unit.asset, 0),
         };
-        let settle_at = match message.settlement {
-            When::Day(midnight) => SettlementDate::Day(midnight).block_time(self.assets),
-            When::Exactly(time) => time,
-        };
+        let settle_at = block_time(message.settlement, self.assets);
         let too_late = || Reason::new("DTRD", "TradDt: it is too far ahead");
         let trade = trade_id::common(message.common_id.unwrap_or_default(), trade_date)
             .ok_or_else(too_late)?;
@@ -115,6 +196,13 @@ impl Resolver<'_> {
         }
         Transaction::InstructDated(terms.into()).check().map_err(Reason::other)?;
         Ok(terms)
+    }
+
+    fn security(&self, isin: &str) -> Result<Unit> {
+        match self.names.securities.id(isin) {
+            Some(asset) => Ok(self.assets.with_decimals(asset)),
+            None => self.assets.unit(isin),
+        }
     }
 
     fn account(&self, message: &SettlementInstruction) -> Result<AccountId> {

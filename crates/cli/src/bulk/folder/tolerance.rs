@@ -1,6 +1,6 @@
 //! Two systems round one price differently. The second side may take the amount that is already pending.
 //!
-//! That amount is one validator's word. A lie can move it no further than the member has allowed.
+//! That amount has no proof, so f+1 validators must agree on it.
 
 use std::collections::HashMap;
 
@@ -12,10 +12,10 @@ use tallyrun_protocol::{
 };
 
 use super::{
-    instructing::{Slot, slot},
+    book::{Slot, slot},
     terms::Terms,
 };
-use crate::{assets::Assets, instructions::list, session::Session};
+use crate::{assets::Assets, session::Session};
 
 /// From words such as `USD=0.05`.
 pub(super) fn parse(words: &[String], assets: &Assets) -> Result<HashMap<AssetId, u64>> {
@@ -43,18 +43,18 @@ pub(super) async fn amounts(
     }
     let mut amounts = HashMap::new();
     for (member, own) in by_member {
-        let compare = |PendingSide { instruction: other, .. }: &PendingSide| {
-            let slot = (member, other.member, other.trade);
-            if let Some(&DatedInstruction { instruction, dated }) = own.get(&slot)
-                && other.cash > 0
-                && instruction.cash.abs_diff(other.cash) <= tolerances[&dated.currency]
-            {
-                amounts.insert(own[&slot].id(), other.cash);
-            }
-            true
+        let own_side = |other: &PendingSide| {
+            let other = other.instruction;
+            own.get(&(member, other.member, other.trade)).filter(|own| {
+                let tolerance = tolerances[&own.dated.currency];
+                other.cash > 0 && own.instruction.cash.abs_diff(other.cash) <= tolerance
+            })
         };
-        let listed = list::visit(member, Whose::Others, Default::default(), session, compare).await;
-        listed.context("cannot list the counterparties' amounts")?;
+        let (client, is_near) = (&session.client, |other: &_| own_side(other).is_some());
+        let near = client.agreed_pending_sides(member, Whose::Others, is_near, session.timeout);
+        for other in near.await.context("cannot list the counterparties' amounts")? {
+            amounts.extend(own_side(&other).map(|own| (own.id(), other.instruction.cash)));
+        }
     }
     Ok(amounts)
 }

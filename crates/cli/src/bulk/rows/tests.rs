@@ -12,7 +12,7 @@ fn read_bytes(bytes: &[u8], totals: Totals, is_new: bool) -> Result<Vec<Entry>> 
     let ignored = &["note".into()];
     let mut entries = Vec::new();
     let reading = Reading { path: Path::new("rows.csv"), assets: &assets, totals, ignored, is_new };
-    reading.read(bytes, |entry| {
+    reading.read(bytes, |entry, _| {
         entries.push(entry.clone());
         Ok(())
     })?;

@@ -1,0 +1,136 @@
+//! Whether a rejected instruction may have been answered by another that has no link to it.
+//!
+//! A back office often sends a rejected trade anew under another `TxId`, as it was or with a term mended. That
+//! looks just like a second trade, so the first is not tried again.
+
+use std::collections::{BTreeMap, HashMap};
+
+use tallyrun_iso20022::trade_id;
+use tallyrun_protocol::{DatedInstruction, PartyId, Reference, Side};
+
+use super::{book::Book, history::Run, intents::Intents};
+
+const NUMBERS: usize = 10;
+
+/// All that a message says of its trade.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) struct Particulars {
+    /// It follows from the account, so it is no term of its own.
+    member: Option<PartyId>,
+    numbers: [u64; NUMBERS],
+    common_id: Option<Reference>,
+}
+
+impl Particulars {
+    pub(super) fn of(DatedInstruction { instruction, dated }: &DatedInstruction) -> Self {
+        let numbers = [
+            instruction.account.0,
+            (instruction.side == Side::Deliver).into(),
+            instruction.counterparty.0,
+            instruction.asset.0,
+            instruction.quantity,
+            dated.currency.0,
+            instruction.cash,
+            dated.settle_at.0,
+            instruction.trade.date().map_or(0, |date| date.0),
+            dated.whole.into(),
+        ];
+        let common_id = trade_id::common_id(&instruction.trade).and_then(|id| id.parse().ok());
+        Self { member: Some(instruction.member), numbers, common_id }
+    }
+
+    /// The term after the numbers is the `CmonId`.
+    fn without(mut self, terms: &[usize]) -> Self {
+        for &term in terms {
+            self.member = None;
+            match self.numbers.get_mut(term) {
+                Some(number) => *number = 0,
+                None => self.common_id = None,
+            }
+        }
+        self
+    }
+}
+
+/// An instruction whose `TxId` an earlier run has seen.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) struct Retry {
+    pub terms: Particulars,
+    /// Only what came after this run can be an answer to its rejection.
+    pub since: Run,
+}
+
+struct Rival<'a> {
+    file: &'a str,
+    terms: Particulars,
+    /// Trades that began in one run are different trades.
+    began: Run,
+    /// The same, unless it was itself taken on a later try.
+    came: Run,
+    is_accepted: bool,
+}
+
+pub(super) struct Rivals<'a>(Vec<Rival<'a>>);
+
+impl<'a> Rivals<'a> {
+    pub(super) fn of(intents: &Intents<'a>, book: &Book) -> Self {
+        let mut rivals = Vec::new();
+        for thread in intents.threads() {
+            let began = intents.began(thread);
+            let accepted = book.latest(thread.reference).filter(|sent| sent.failure.is_none());
+            let retried = accepted.filter(|sent| sent.run > thread.versions[0].age);
+            let (came, is_accepted) = (retried.map_or(began, |sent| sent.run), accepted.is_some());
+            rivals.extend(thread.versions.iter().filter_map(|version| {
+                Some(Rival { file: version.file, terms: version.terms?, began, came, is_accepted })
+            }));
+        }
+        Self(rivals)
+    }
+
+    /// For each retry that has one, the file of a later instruction with the same terms.
+    pub(super) fn resends(&self, retries: &[Retry]) -> HashMap<Retry, &'a str> {
+        later_and_alike(retries, &Vec::from_iter(&self.0), &[])
+    }
+
+    /// The same for one that differs in one or two terms, unless that is the resend of another.
+    pub(super) fn corrections(&self, retries: &[Retry]) -> HashMap<Retry, &'a str> {
+        let Some(earliest) = retries.iter().map(|retry| retry.since).min() else {
+            return HashMap::new();
+        };
+        let mut rejected = HashMap::<Particulars, Run>::new();
+        for rival in self.0.iter().filter(|rival| !rival.is_accepted) {
+            let first = rejected.entry(rival.terms).or_insert(rival.began);
+            *first = rival.began.min(*first);
+        }
+        let rivals = Vec::from_iter(self.0.iter().filter(|rival| {
+            rival.came > earliest
+                && rejected.get(&rival.terms).is_none_or(|&first| first >= rival.began)
+        }));
+        if rivals.is_empty() {
+            return HashMap::new();
+        }
+        let pairs = (0..=NUMBERS).flat_map(|one| (0..one).map(move |other| [one, other]));
+        pairs.flat_map(|ignored| later_and_alike(retries, &rivals, &ignored)).collect()
+    }
+}
+
+/// By hashing, since a folder may have 100,000 of each.
+fn later_and_alike<'a>(
+    retries: &[Retry],
+    rivals: &[&Rival<'a>],
+    ignored: &[usize],
+) -> HashMap<Retry, &'a str> {
+    let mut alike: HashMap<_, _> =
+        retries.iter().map(|retry| (retry.terms.without(ignored), BTreeMap::new())).collect();
+    for rival in rivals {
+        if let Some(files) = alike.get_mut(&rival.terms.without(ignored)) {
+            files.insert((rival.came, rival.began), rival.file);
+        }
+    }
+    let find = |&retry: &Retry| {
+        let latest_first = alike[&retry.terms.without(ignored)].iter().rev();
+        let mut later = latest_first.take_while(|((came, _), _)| *came > retry.since);
+        later.find(|((_, began), _)| *began != retry.since).map(|(_, &file)| (retry, file))
+    };
+    retries.iter().filter_map(find).collect()
+}

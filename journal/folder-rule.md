@@ -1,0 +1,31 @@
+# One rule for a folder
+
+## The problem
+
+Testers found six ways in which plain use of an ISO 20022 folder doubled a trade, cancelled the wrong one, or dropped a request: FI2, FI3, FI9, FI10, FI16 and U6. Earlier ones had each been mended by a special case.
+All had one root. A message was judged against what had been taken before it, in the order of the files' names, and that judgement was final before anything was signed.
+
+## The rule
+
+[Only a trade's newest message is signed](../docs/iso20022.md#which-message-counts), a decision binds only once it is signed, and what is ambiguous is refused. `intents.rs` finds the newest message, `likeness.rs` the doubtful retries, and `book.rs` what the ledger has.
+
+The options below were weighed by argument. Only the chosen ones were built.
+
+| Question | Options | Chosen |
+|---|---|---|
+| A row that was never signed, or has expired | Check that its file is still there; drop it and decide anew | Drop. A file that is still there may have been overtaken by a correction or a request. It also removes the code that signed into a gap between envelopes |
+| An instruction that comes with its cancellation | Send both; send neither | Neither, since it could match in between. An amendment is the exception: its member takes the earlier side to be replaced, so both are sent, and the trade ends |
+| A retry beside a similar, later instruction | Warn; refuse beside any later one; refuse within two terms | Two terms, which covers a quantity with its amount. It is a guess, since no real member's corrections have been seen. Refusing always would end `--again` for a busy folder |
+| A request with the name and bytes of an earlier one | Always old; new if its file's time has changed | The second, but only after an accepted waiver. For a refused request, a copied folder would bring FI2 back |
+| A request over the member's stop | Send nothing; always send `stopped`; send the mark that is there | The last. The first gets no sese.027, and the second lets one member block a trade by merely asking |
+| Journals of 0.4.0 | Migrate them; read them as they are | As they are. Each of their lines counts as a run, and links come from the files that are still there |
+
+## Wrong guesses
+
+- The first draft let a correction amend only a side that it names itself. With two corrections in one run, the first was superseded and the second refused, so the wrong terms stayed live. Reading found that, and the random test did not. A correction now amends through any chain of links.
+- The design applied the two terms to every `TxId` that had been rejected. That would refuse a file that was mended in place whenever a similar trade had come since. Such a file is itself the correction, so only the very same terms refuse it.
+
+## How it is tested
+
+`tests/test_folder_at_random.py` plays twelve days of 25 runs, with corrections, resends, requests, copies, removals, freezes, matches, stops, missing keys, expiries and kills. It checks eight properties against the ledger and the signed envelopes.
+Release 0.4.0 fails it on its first seed. `tests/test_old_journals.py` has that release write the journals with which today's goes on.

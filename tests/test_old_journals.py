@@ -1,0 +1,142 @@
+"""What release 0.4.0 has finished, or left half done, goes on and sends nothing twice."""
+
+import contextlib
+import json
+import subprocess
+
+import pytest
+
+import desk as desks
+import tallyrun as t
+from desk import ISSUER, Desk, in_seconds
+from devnet import ROOT, eventually
+from folders import freeze, marks, match, offices, pending, sell, signed
+from iso import APPLE
+
+
+@pytest.fixture
+def old_release(monkeypatch):
+    """Within it, commands are those of release 0.4.0."""
+    script = ROOT / "tests/old-network/build-old-release"
+    folder = subprocess.check_output([script, "0.4.0"], text=True).strip()
+    if not folder:
+        pytest.skip("git does not have release 0.4.0")
+
+    @contextlib.contextmanager
+    def old_release():
+        with monkeypatch.context() as patch:
+            patch.setattr(desks, "TALLYRUN", f"{folder}/tallyrun")
+            yield
+
+    return old_release
+
+
+@pytest.fixture
+def desk(hasty_network):
+    with t.BlockingClient(t.Client(hasty_network.genesis, hasty_network.urls)) as client:
+        desk = Desk(hasty_network, client)
+        desk.run(f"upkeep create-asset {APPLE} --issuer {ISSUER}")
+        desk.run("keys new stranger.key")
+        desk.key(1)
+        yield desk
+
+
+def let_envelopes_expire(desk):
+    horizon = in_seconds(8)
+    eventually(lambda: desk.client.account(0).proof.checkpoint.time > horizon)
+
+
+def cut_after_last(journal, kind):
+    """As a kill leaves it."""
+    lines = journal.read_text().splitlines(keepends=True)
+    last = max(nth for nth, line in enumerate(lines) if kind in json.loads(line))
+    journal.write_text("".join(lines[: last + 1]))
+
+
+def test_a_finished_folder_sends_nothing_and_its_doubles_can_each_be_cancelled(old_release, desk):
+    seller, buyer = pair = offices(desk, 1, 2)
+    with old_release():
+        freeze(seller)
+        sell(*pair, "resent", 5, 5)
+        seller.send(status=3)
+        freeze(seller, False)
+        sell(*pair, "resend", 5, 5)
+        sell(*pair, "resend", 5, 5, file="copy")
+        sell(*pair, "original")
+        sell(*pair, "double", cash=900, link="original")
+        sell(*pair, "amended", common_id="X")
+        sell(*pair, "cancelled", 6, 6)
+        seller.cancel("cancelled", "DELI")
+        seller.cancel("later", "DELI")
+        seller.send(status=3)
+        sell(*pair, "amendment", cash=91, common_id="X", link="amended")
+        sell(*pair, "later", 7, 7)
+        seller.send(status=3)
+        [side] = (it for it in desk.client.pending_sides(1) if it.reference == "amendment")
+        waive = f"waive {match(side, buyer).hex()} --member 1"
+        seller.cancel("amendment", "DELI")
+        results = seller.send(status=3)
+    before, answers = signed(seller.inbox / ".journal"), set(seller.outbox.iterdir())
+    assert seller.send(status=3) == results
+    assert set(seller.outbox.iterdir()) == answers
+    desk.run(f"{waive} --withdraw")
+    seller.send("--again", 3)
+    assert signed(seller.inbox / ".journal") == before
+    assert pending(seller) == ["double", "later", "original", "resend"]
+
+    for reference in ("original", "double", "amendment"):
+        seller.cancel(reference, "DELI")
+    sell(*pair, "twin", 5, 5)
+    seller.send(status=3)
+    assert pending(seller) == ["later", "resend", "twin"]
+    assert list(marks(seller).values()) == [t.Mark.WAIVED]
+
+
+def test_a_folder_whose_envelope_has_committed_unseen_or_was_never_signed(old_release, desk):
+    for members, has_signed in [((1, 2), False), ((3, 4), True)]:
+        seller, _ = pair = offices(desk, *members)
+        for reference in "AB":
+            sell(*pair, reference)
+        with old_release():
+            if has_signed:
+                seller.send()
+                cut_after_last(seller.inbox / ".journal", "signed")
+            else:
+                desk.run(f"{seller.sending} --reader 1.key --key missing.key", [1])
+        sell(*pair, "C")
+        assert seller.send() == dict.fromkeys("ABC", "pending")
+        assert [it.reference for it in signed(seller.inbox / ".journal")] == pending(seller)
+
+
+def test_a_folder_whose_first_envelope_has_expired_before_others_in_doubt(old_release, desk):
+    seller, _ = pair = offices(desk, 1, 2)
+    references = sorted(f"S{it}" for it in range(4_000))
+    for reference in references:
+        sell(*pair, reference)
+    with old_release():
+        # The second round signs the rows of the gap anew.
+        for _ in range(2):
+            desk.run(f"{seller.sending} --reader 1.key --key stranger.key", [5, 6])
+            let_envelopes_expire(desk)
+            desk.run(f"{seller.sending} --reader 1.key --key missing.key", [6])
+        assert set(seller.send("--status", 6).values()) == {"unsent", "unknown"}
+    assert seller.send() == dict.fromkeys(references, "pending")
+    assert pending(seller) == references
+
+
+def test_a_file_goes_on_from_each_line_of_its_journal(old_release, desk):
+    [account] = desk.empty_accounts(2)
+    for number, (key, status, last_line) in enumerate(
+        [("1", 0, "certified"), ("1", 0, "signed"), ("stranger", 6, "signed"), ("no", 1, "begun")],
+        1,
+    ):
+        file = desk.network.folder / f"{number}.csv"
+        file.write_text(f"kind,from,to,asset,quantity\ntransfer,1,{account},USD,1.00\n")
+        with old_release():
+            desk.run(f"submit {file} --reader 1.key --key {key}.key", [status])
+        cut_after_last(file.with_suffix(".csv.journal"), last_line)
+        if key == "stranger":
+            let_envelopes_expire(desk)
+        for options in ("", "--again"):
+            desk.run(f"submit {file} {options}")
+        assert desk.holdings(account) == {t.CASH: 100 * number}
