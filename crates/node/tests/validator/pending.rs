@@ -41,18 +41,20 @@ async fn fate(network: &Network, validator: usize, envelope: &Envelope) -> Resul
 async fn settled_in_a_gap() -> (Network, Envelope) {
     let mut network = running(frequent()).await;
     network.stop(3);
-    // The first blocks may reach it unasked.
     while network.settle(0, &network.payment(1, 100_000)).await.height() < Height(30) {}
     let envelope = network.payment(25, 100_000);
     let settled = network.settle(0, &envelope).await.height();
     for peer in 0..3 {
         snapshot_above(&mut network, peer, settled + 1).await;
     }
+    // Links keep their last frames for a peer that is away, and those can hold the whole chain.
+    (0..3).for_each(|peer| network.stop(peer));
+    (0..3).for_each(|peer| network.start(peer, Hooks::default()));
     // Its budget keeps the gap open, as a long absence does for as long as it has lasted.
     fs::remove_dir_all(&network.config(3).data).unwrap();
     network.config(3).history.retention_mib = Some(0);
     start_by_snapshot(&mut network, 3, settled + 1).await;
-    network.until(3, |status| status.health.healthy).await;
+    assert!(network.until(3, |status| status.health.healthy).await.oldest > settled);
     (network, envelope)
 }
 
