@@ -36,6 +36,12 @@ export function diagnose({ status, validators: seats, metrics, stalledS }) {
   const [up, quorum] = [validators.length - failed.length, quorumOf(validators.length)];
   const connected = validators.filter((validator) => validator.connected).length;
 
+  if (health.reason?.startsWith("this validator's chain differs")) {
+    return bad(
+      "Forked",
+      "This validator knows of another chain, so it answers nobody. Keep its data folder, and tell all operators.",
+    );
+  }
   if (metrics.get("diverged")) {
     return bad(
       "Diverged",

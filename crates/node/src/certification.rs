@@ -1,7 +1,11 @@
 //! Matches what this validator computed with what a quorum certified, whichever comes first.
 
+pub(crate) mod fork;
+
 use std::{
     collections::{BTreeMap, HashMap, VecDeque},
+    fs, io,
+    path::{Path, PathBuf},
     sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
@@ -14,6 +18,8 @@ use tallyrun_protocol::{
     skip_list, timing::KEPT_BLOCKS,
 };
 use tokio::sync::{SetOnce, watch};
+
+use self::fork::{Fork, Sign};
 
 /// How many certificates may wait for execution to reach them.
 const MAX_AHEAD: usize = 1024;
@@ -148,7 +154,11 @@ pub(crate) struct Progress {
     /// The highest executed height that a certificate has matched.
     pub certified: Height,
     pub certified_time: Timestamp,
+    /// Its state is not the certified one, or it knows of a fork.
     pub diverged: bool,
+    pub fork: Option<Fork>,
+    /// Up to here, peers have been asked for the checkpoints of the gaps, and none has shown a fork.
+    pub gaps_checked: Option<Height>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -161,6 +171,8 @@ pub(crate) struct Certification {
     window: Mutex<Window>,
     progress: watch::Sender<Progress>,
     wait_seconds: Histogram,
+    /// The data folder, in which a fork is noted.
+    data: PathBuf,
 }
 
 #[derive(Default)]
@@ -173,8 +185,11 @@ struct Window {
 }
 
 impl Certification {
-    pub(crate) fn new(wait_seconds: Histogram) -> Self {
-        Self { window: Mutex::default(), progress: watch::Sender::default(), wait_seconds }
+    pub(crate) fn open(wait_seconds: Histogram, data: &Path) -> io::Result<Self> {
+        let (window, progress) = Default::default();
+        let certification = Self { window, progress, wait_seconds, data: data.into() };
+        Fork::noted_in(data)?.into_iter().for_each(|fork| certification.found(fork));
+        Ok(certification)
     }
 
     /// Adds the next executed block, or the one at which a state was loaded.
@@ -244,9 +259,37 @@ impl Certification {
         self.window.lock().divergence
     }
 
-    /// The state may be right, but the history below it is of another chain.
-    pub(crate) fn found_false_history(&self) {
-        self.progress.send_modify(|progress| progress.diverged = true);
+    /// From now on the validator answers nobody and endorses nothing, also after a restart. The first fork counts.
+    pub(crate) fn found(&self, mut fork: Fork) {
+        let is_new = self.progress.send_if_modified(|progress| {
+            fork = progress.fork.unwrap_or(fork);
+            progress.diverged = true;
+            progress.fork.replace(fork).is_none()
+        });
+        if is_new {
+            tracing::error!(
+                "FORKED: {fork}; answering no more; keep the data folder, and tell all operators"
+            );
+        }
+        if let (Err(error), true) = (fork.note_in(&self.data), is_new) {
+            tracing::error!("cannot note the fork in {}: {error}", self.data.display());
+        }
+    }
+
+    /// The other chain has turned out to be the false one.
+    pub(crate) fn refuted(&self, fork: Fork) {
+        tracing::warn!(epoch = fork.epoch.0, "the epoch has ended on this chain; answering again");
+        // If it stays, the next start refutes it again.
+        let _ = fs::remove_file(self.data.join(fork.file_name()));
+        let window = self.window.lock();
+        self.progress.send_modify(|progress| {
+            progress.fork = None;
+            progress.diverged = window.divergence.is_some();
+        });
+    }
+
+    pub(crate) fn checked_gaps_up_to(&self, last_gap: Option<Height>) {
+        self.progress.send_modify(|progress| progress.gaps_checked = last_gap);
     }
 
     pub(crate) fn progress(&self) -> Progress {
@@ -264,6 +307,10 @@ impl Certification {
             return;
         }
         let computed = window.blocks[at].checkpoint;
+        if computed.block != certified.block {
+            let sign = if certified.next_epoch.is_some() { Sign::End } else { Sign::Rival };
+            return self.found(Fork::at(&computed, sign));
+        }
         if computed != certified {
             window.divergence = Some(Divergence { computed, certified });
             return self.progress.send_modify(|progress| progress.diverged = true);
@@ -313,6 +360,10 @@ mod tests {
         (0..length).map(block).collect()
     }
 
+    fn certification() -> Certification {
+        Certification::open(Histogram::new([]), tempfile::tempdir().unwrap().path()).unwrap()
+    }
+
     fn certificate(checkpoint: Checkpoint) -> StateCertificate {
         let quorum = Aggregate { signers: Default::default(), signature: bls::Signature([0; 96]) };
         StateCertificate { checkpoint, quorum }
@@ -320,7 +371,7 @@ mod tests {
 
     #[test]
     fn a_certificate_proves_the_heights_below_it_whether_it_comes_early_or_late() {
-        let (certification, chain) = (Certification::new(Histogram::new([])), chain(6));
+        let (certification, chain) = (certification(), chain(6));
         certification.certified(certificate(chain[2].checkpoint));
         chain.iter().for_each(|block| certification.executed(block.clone()));
         certification.certified(certificate(chain[4].checkpoint));
@@ -334,7 +385,7 @@ mod tests {
 
     #[test]
     fn another_root_proves_nothing_and_marks_the_validator_diverged() {
-        let (certification, chain) = (Certification::new(Histogram::new([])), chain(3));
+        let (certification, chain) = (certification(), chain(3));
         chain.iter().for_each(|block| certification.executed(block.clone()));
         let other = Checkpoint { state_root: Digest([1; 32]), ..chain[1].checkpoint };
         certification.certified(certificate(other));

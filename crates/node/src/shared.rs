@@ -88,7 +88,8 @@ pub(crate) fn deal(
 
     let sigverify = Arc::new(SigVerify::new(&genesis, &config.execution)?);
     let execution_queue = Arc::new(ExecutionQueue::default());
-    let certification = Arc::new(Certification::new(metrics.stages.certificate.clone()));
+    let certification =
+        Arc::new(Certification::open(metrics.stages.certificate.clone(), &config.data)?);
     let tickets = Tickets::default();
     let holds = Holds::new(me, committee.seats());
     let credits = Arc::new(Mutex::new(Credits::new(Instant::now())));

@@ -29,6 +29,18 @@ impl CheckpointProof {
     pub fn checkpoint(&self) -> &Checkpoint {
         self.links.first().unwrap_or(&self.certificate.checkpoint)
     }
+
+    /// Whether its hashes hold. That says nothing of its certificate.
+    pub fn is_linked(&self) -> bool {
+        self.links.iter().chain([&self.certificate.checkpoint]).is_sorted_by(|a, b| names(b, a))
+    }
+}
+
+fn names(above: &Checkpoint, link: &Checkpoint) -> bool {
+    match link.height.0.checked_add(1) == Some(above.height.0) {
+        true => above.previous == link.id(),
+        false => above.skip == link.id() && link.height == skip_height(above.height),
+    }
 }
 
 /// A checkpoint of the one true chain. Only this module can make one.
@@ -82,9 +94,7 @@ impl Proven {
             return Err(ProofError::BrokenChain);
         }
         links.iter().rev().try_fold(self, |above, &link| {
-            let is_previous = link.height.0.checked_add(1) == Some(above.height.0);
-            let named = if is_previous { above.previous } else { above.skip };
-            if named != link.id() || !is_previous && link.height != skip_height(above.height) {
+            if !names(&above, &link) {
                 return Err(ProofError::BrokenChain);
             }
             if link.epoch != above.epoch || link.height < above.lowest {

@@ -13,7 +13,7 @@ use tokio::time::sleep;
 
 use crate::{
     api::{extract::Caller, shared::Shared},
-    certification::{ExecutedBlock, Place},
+    certification::{ExecutedBlock, Place, Progress},
     clients::problem::{RETRY_MS, internal, refuse, retry},
 };
 
@@ -165,8 +165,14 @@ async fn executed_block(caller: &Caller, height: Height) -> Result<Arc<ExecutedB
     off_thread(caller, load).await
 }
 
+/// What lies below a gap may be of another chain, so peers are first given the chance to show that.
 async fn unprovable_block(caller: &Caller, height: Height) -> Result<Arc<ExecutedBlock>, Problem> {
     let load = move |shared: &Shared| {
+        let Progress { executed, gaps_checked, .. } = shared.certification.progress();
+        let unchecked = store::Heights::from_iter([gaps_checked.unwrap_or(height) + 1..=executed]);
+        if unchecked.without(&shared.history.with_results()).count() > 0 {
+            return Err(pruned(shared));
+        }
         let (checkpoint, results) = stored_results(shared, height)?;
         Ok(Arc::new(ExecutedBlock::unprovable(checkpoint, results)))
     };
@@ -278,6 +284,8 @@ fn stored_proof(shared: &Shared, checkpoint: &Checkpoint) -> Result<CheckpointPr
     history
         .proof(checkpoint, certificate.ok_or_else(unproven)?)
         .map_err(unreadable)?
+        // A snapshot may have taken the validator off the chain that this height is of.
+        .filter(CheckpointProof::is_linked)
         .ok_or_else(unproven)
 }
 

@@ -10,7 +10,7 @@ use prometheus_client::{
 use strum::VariantNames;
 use tallyrun_consensus::{Misbehaviour, Notice, SkipReason, TimeoutReason};
 use tallyrun_protocol::api::ViewGivenUp;
-use tracing::{debug, error, info, warn};
+use tracing::{debug, info, warn};
 
 use crate::runtime::clock;
 
@@ -64,11 +64,8 @@ impl Notices {
                 self.clock_jumps.inc();
                 warn!(ms, "the system clock has jumped; blocks will follow it if it lasts");
             }
-            Notice::Forked { epoch, height } => error!(
-                epoch = epoch.0,
-                height = height.0,
-                "this chain does not lead to the proven end of its epoch; only a later snapshot can replace it"
-            ),
+            // They are logged where they are noted.
+            Notice::Forked { .. } | Notice::RivalChain { .. } => {}
         }
     }
 

@@ -4,6 +4,7 @@
 pub(crate) mod backfill;
 pub(crate) mod epochs;
 pub(crate) mod first_start;
+pub(crate) mod own_ends;
 pub(crate) mod queries;
 mod rationing;
 pub(crate) mod replies;

@@ -21,6 +21,7 @@ use tokio::{
     time::timeout,
 };
 
+use super::own_ends;
 use crate::setup::{
     config::Config,
     identity::{self, Identity},
@@ -104,7 +105,8 @@ impl Judge {
         }
         if !identity::is_vouched_for(epoch, config, known)
             && self.has_our_present_key(rival, committee, known.latest())
-            && self.was_open_at(&rival.checkpoint, &own.checkpoint)
+            && (own_ends::rules_out(&rival.checkpoint, &own.checkpoint, &config.data)
+                || self.was_open_at(&rival.checkpoint, &own.checkpoint))
         {
             if let Err(error) = self.identity.key_epochs.mark_forked(epoch) {
                 tracing::error!("{error:#}");

@@ -139,6 +139,8 @@ async fn another_end_stops_only_a_validator_that_signed_it_with_its_present_key_
         let mut held = (1..=end.height.0).filter_map(|it| history.checkpoint(Height(it)).unwrap());
         held.find(|it| it.ending).unwrap()
     };
+    // As if it had started while the epoch was ending, it does not know which ends it has endorsed.
+    fs::remove_dir_all(config.data.join("endorsed")).ok();
     let node = Node::start(config.clone(), Hooks::default()).unwrap();
     [1, 2].into_iter().for_each(|validator| network.start(validator, Hooks::default()));
 
@@ -175,6 +177,29 @@ async fn another_end_stops_only_a_validator_that_signed_it_with_its_present_key_
     network.config(0).trusted_checkpoint = Some(end.id());
     network.start(0, Hooks::default());
     network.until(0, |status| status.health.healthy).await;
+}
+
+/// The clocks of a second chain may have gone back with its disks, so the true end can have any date.
+#[tokio::test]
+async fn a_later_end_stops_a_validator_that_knows_it_did_not_sign_that_on_its_own_chain() {
+    let mut network = Network::running(4).await;
+    network.settle(0, &network.payment(1, 100_000)).await;
+    let height = replace_keys(&mut network, 1).await;
+    for validator in 0..4 {
+        network.until(validator, |status| status.executed >= height).await;
+    }
+    let ends = network.get::<Vec<EpochChange>>(0, "/v1/epochs").await.unwrap();
+    (0..4).for_each(|validator| network.stop(validator));
+    network.start_the_rest().await;
+
+    let end = ends[0].certificate.checkpoint;
+    let later = signed_by(&network, [0, 1, 2], Checkpoint { time: end.time + 25_000, ..end });
+    assert!(!gives_up_for(&mut network, 1, &later).await, "it has retired that key");
+    assert!(!gives_up_for(&mut network, 3, &later).await, "it is not among the signers");
+    let began = Instant::now();
+    while !gives_up_for(&mut network, 0, &later).await {
+        assert!(began.elapsed() < PATIENCE, "it goes on");
+    }
 }
 
 /// The proxy closes both directions as soon as either has ended.

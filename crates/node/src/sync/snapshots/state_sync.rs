@@ -121,7 +121,7 @@ impl Transfer<'_> {
     /// `before` is what had been executed a round ago.
     fn round(&mut self, before: &mut Option<Checkpoint>) -> Result<(), Stopped> {
         let Handles { certification, history, links, execution_queue, .. } = self.shared;
-        let executed = certification.last_executed().filter(|_| !certification.progress().diverged);
+        let executed = certification.last_executed().filter(|_| self.may_go_on());
         let executed = executed.or(execution_queue.awaits_offers().then(Checkpoint::default));
         let Some(executed) = executed else { return self.replies.ignore_for(ROUND / 10) };
         let stuck = before.replace(executed).is_none_or(|before| before == executed);
@@ -181,6 +181,14 @@ impl Transfer<'_> {
             execution_queue.end_wait_for_offers();
         }
         Ok(())
+    }
+
+    /// Only the end of its epoch can refute a fork, and the way there may take a snapshot.
+    fn may_go_on(&self) -> bool {
+        let Handles { certification, epochs, .. } = self.shared;
+        let fork = certification.progress().fork;
+        certification.divergence().is_none()
+            && fork.is_none_or(|fork| epochs.lock().end_of(fork.epoch).is_some())
     }
 
     fn take(&mut self, choice: Choice) -> Result<(), Stopped> {

@@ -1,0 +1,63 @@
+//! A validator notices that a quorum has committed another chain, and nothing less makes it think so.
+
+use tallyrun_consensus::{Message, Notice};
+use tallyrun_protocol::{Block, Epoch, Height, Qc, StateCertificate};
+
+use crate::stage::{OTHERS, Stage, altered, checkpoint, sibling};
+
+/// The subject has committed the block of view 10. Returns that block, and descendants of its sibling in these views.
+fn beside_a_fork(views: &[u64]) -> (Stage, Block, Vec<Block>) {
+    let mut s = Stage::new();
+    let own = s.block(&s.tip, 10);
+    for block in [own.clone(), s.block(&own, 11)] {
+        s.propose(&block);
+        s.certify(&block);
+    }
+    assert_eq!(s.status().committed, Height(10));
+    let mut rivals = vec![sibling(&own)];
+    views.iter().for_each(|&view| rivals.push(s.block(rivals.last().unwrap(), view)));
+    (s, own, rivals.split_off(1))
+}
+
+fn carrying(s: &Stage, block: &Block, certified: &Block, signers: &[u16]) -> Block {
+    let checkpoint = checkpoint(certified);
+    let quorum = s.sum(signers, checkpoint.statement());
+    altered(block, |it| it.certificate = Some(StateCertificate { checkpoint, quorum }))
+}
+
+fn is_noticed(s: &mut Stage, own: &Block, blocks: Vec<Block>, qc: Option<Qc>) -> bool {
+    s.hear(1, Message::Blocks { blocks, qc });
+    s.notices().contains(&Notice::RivalChain {
+        epoch: Epoch(0),
+        height: own.height,
+        block: own.id(),
+    })
+}
+
+#[test]
+fn qcs_show_a_rival_chain_only_if_they_are_true_and_commit_a_block_of_it() {
+    for (second, is_true, noticed) in [(13, true, true), (14, true, false), (13, false, false)] {
+        let (mut s, own, rivals) = beside_a_fork(&[12, second]);
+        let quorum = s.qc(if is_true { &rivals[1] } else { &own }).quorum;
+        let qc = Qc { quorum, ..s.qc(&rivals[1]) };
+        assert_eq!(is_noticed(&mut s, &own, rivals, Some(qc)), noticed);
+    }
+}
+
+#[test]
+fn a_state_certificate_shows_a_rival_chain_only_if_a_quorum_has_signed_it() {
+    for (signers, noticed) in [(&OTHERS[..], true), (&OTHERS[..1], false)] {
+        let (mut s, own, mut rivals) = beside_a_fork(&[12, 14]);
+        rivals[1] = carrying(&s, &rivals[1], &rivals[0], signers);
+        assert_eq!(is_noticed(&mut s, &own, rivals, None), noticed);
+    }
+}
+
+#[test]
+fn true_certificates_of_the_own_chain_make_no_rival_of_invented_blocks() {
+    let (mut s, own, _) = beside_a_fork(&[]);
+    let first = altered(&s.block(&s.tip, 12), |it| it.height = own.height + 1);
+    let second = carrying(&s, &s.block(&first, 13), &s.tip, &OTHERS);
+    let qc = s.qc(&own);
+    assert!(!is_noticed(&mut s, &own, vec![first, second], Some(qc)));
+}

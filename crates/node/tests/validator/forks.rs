@@ -1,0 +1,71 @@
+//! A validator with evidence of another chain answers nobody, says why, and remembers it.
+
+use std::fs;
+
+use tallyrun_node::{Hooks, confirm};
+use tallyrun_protocol::{
+    Decision, Reconfiguration, Transaction,
+    api::{Code, Fate, Status},
+    development,
+};
+
+use crate::{founders::copy, network::Network};
+
+fn says(words: &str) -> impl Fn(&Status) -> bool {
+    move |status| status.health.reason.as_ref().is_some_and(|it| it.contains(words))
+}
+
+async fn end_the_epoch(network: &Network) {
+    let change = Reconfiguration::SetParameters { parameters: network.layout.genesis.parameters };
+    let decision = Decision::Reconfigure { change }.into();
+    let motion = network.sign([Transaction::Propose { decision }], &development::governor_key());
+    network.settle(0, &motion).await;
+    network.until(0, |status| status.epoch.0 == 1).await;
+}
+
+#[tokio::test]
+async fn the_only_one_with_a_payment_that_the_others_have_lost_says_so_and_answers_no_more() {
+    let mut network = Network::lay_out(4);
+    let data = [0, 1, 2].map(|other| network.config(other).data.clone());
+    data.iter().for_each(|data| copy(data, &data.with_extension("backup")));
+    network.start_the_rest().await;
+    let payment = network.payment(25, 100_000);
+    network.settle(3, &payment).await;
+    let last = network.until(3, |_| true).await.proposed;
+    (0..4).for_each(|validator| network.stop(validator));
+    for (other, data) in data.iter().enumerate() {
+        fs::remove_dir_all(data).unwrap();
+        fs::rename(data.with_extension("backup"), data).unwrap();
+        confirm(network.config(other)).unwrap();
+        network.start(other, Hooks::default());
+    }
+    while network.settle(0, &network.payment(1, 100_000)).await.height() < last + 20 {}
+
+    network.start(3, Hooks::default());
+    network.until(3, says("has a rival")).await;
+    // The others' end of the epoch clears nothing, and alone it has nothing but its memory.
+    end_the_epoch(&network).await;
+    (0..4).for_each(|validator| network.stop(validator));
+    network.start(3, Hooks::default());
+    assert!(says("has a rival")(&network.until(3, |_| true).await));
+    let path = format!("/v1/envelopes/{}?wait=none", payment.id());
+    assert_eq!(network.get::<Fate>(3, &path).await, Err(Code::Diverged));
+}
+
+/// Retired keys can show a rival to a validator that has not heard of their epoch's end.
+#[tokio::test]
+async fn a_fork_is_forgotten_once_the_end_of_its_epoch_proves_the_own_block() {
+    let mut network = Network::running(4).await;
+    let own = *network.settle(3, &network.payment(25, 100_000)).await.proof.checkpoint();
+    network.stop(3);
+    let note = network.config(3).data.join(format!("FORKED-rival-0-{}-{}", own.height, own.block));
+    fs::write(&note, "").unwrap();
+    network.start(3, Hooks::default());
+    network.until(3, says("has a rival")).await;
+
+    end_the_epoch(&network).await;
+    network.until(3, |status| status.health.healthy).await;
+    assert!(!note.exists());
+    network.stop(0);
+    network.settle(3, &network.payment(1, 100_000)).await;
+}
