@@ -37,6 +37,11 @@ pub trait Interceptor: Send {
         true
     }
 
+    /// Whether peers get the blocks and batches that they ask for. Those do not pass through [`send`](Self::send).
+    fn serves_peers(&self) -> bool {
+        true
+    }
+
     /// What goes into the own lane unchecked, given how much more work the lane takes.
     fn submissions(&mut self, _now: Now, _room: u64) -> Vec<Bytes> {
         Vec::new()

@@ -226,6 +226,8 @@ impl Site {
             arguments.push(format!("--liar={kind}"));
             arguments.extend(plan.liars.keys().map(|liar| format!("--gang={liar}")));
             arguments.extend(ground.addresses.iter().map(|to| format!("--api={}", to.api_url())));
+        } else if plan.liars.values().any(|kind| kind.cuts_links()) {
+            arguments.push("--severable".into());
         }
         let log = ground.logs.join(format!("validator-{id}.log"));
         if !resumed {

@@ -158,13 +158,6 @@ impl Transfer<'_> {
         // Consensus fetches only what follows the blocks that this validator holds.
         if next > *held.end() && self.rounds_waited <= ROUNDS_FOR_A_BLOCK {
             if let Some(Choice { seal, .. }) = self.choose(&latest, starved, offers.clone()) {
-                if self.rounds_waited == 1 {
-                    let height = seal.block.height.0;
-                    tracing::info!(
-                        height,
-                        "a peer's seal proves a height that has not committed here"
-                    );
-                }
                 self.shared.ordering.tell(Input::Sealed(seal.block));
             }
             let max_faulty = self.shared.epochs.lock().latest().max_faulty();
