@@ -87,6 +87,7 @@ fn report(event: Event, output: Output) {
         }
         Event::Started { members } => output::note(format!("settling for {members} members")),
         Event::Waiting(reason) => output::note(format!("waiting: {reason}")),
+        Event::Warning(text) => output::note(format!("warning: {text}")),
         Event::Round(Round { settled_legs, refused_legs, refusal, due }) => {
             let refused = refusal.map(|outcome| format!(", {refused_legs} refused ({outcome})"));
             let text = format!(

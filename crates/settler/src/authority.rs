@@ -1,12 +1,20 @@
-//! Which obligations the settler's keys may settle. A wrong list costs only a refusal, or a delay.
+//! Which obligations the settler's keys may settle.
 
 use foldhash::{HashMap, HashSet};
-use tallyrun_client::{Client, ReadError};
+use tallyrun_client::AgreementError;
 use tallyrun_protocol::{
     Appointment, Mark, Obligation, PartyId, PublicKey, Role, api::PartyStatus,
 };
 
 use crate::Settler;
+
+/// What the validators must agree on of each party.
+#[derive(Clone, Copy, PartialEq)]
+struct Party {
+    role: Role,
+    key: PublicKey,
+    suspended: bool,
+}
 
 #[derive(Default)]
 pub(crate) struct Authority {
@@ -19,27 +27,36 @@ pub(crate) struct Authority {
 }
 
 impl Authority {
-    pub(crate) async fn read(client: &Client, settler: &Settler) -> Result<Self, ReadError> {
-        let (parties, appointments) = tokio::try_join!(
-            client.list::<Vec<_>>("/v1/parties", settler.timeout),
-            client.list::<Vec<_>>("/v1/appointments", settler.timeout),
-        )?;
+    pub(crate) async fn read(settler: &Settler) -> Result<Self, AgreementError> {
         let keys = Vec::from_iter(settler.keys.iter().map(|key| key.public()));
-        Ok(Self::new(&parties.list, &appointments.list, &keys))
+        let party = |PartyStatus { role, key, suspended, .. }| Party { role, key, suspended };
+        let parties = |list: Vec<_>| (0..).map(PartyId).zip(list.into_iter().map(party)).collect();
+        let settlers = |list: Vec<Appointment>| {
+            list.iter().filter(|it| it.settles).map(|it| ((it.member, it.venue), ())).collect()
+        };
+        let (parties, settlers) = tokio::try_join!(
+            settler.client.agreed_list("/v1/parties", parties, settler.timeout),
+            settler.client.agreed_list("/v1/appointments", settlers, settler.timeout),
+        )?;
+        let settlers = Vec::from_iter(settlers.into_iter().map(|(appointed, ())| appointed));
+        Ok(Self::new(&parties.into_iter().collect(), &settlers, &keys))
     }
 
-    fn new(parties: &[PartyStatus], appointments: &[Appointment], keys: &[PublicKey]) -> Self {
+    /// `settlers` has each member with a venue that it has appointed to settle.
+    fn new(
+        parties: &HashMap<PartyId, Party>,
+        settlers: &[(PartyId, PartyId)],
+        keys: &[PublicKey],
+    ) -> Self {
         let mut authority = Self::default();
-        let numbered = || (0..).map(PartyId).zip(parties);
-        let settlers = appointments.iter().filter(|appointment| appointment.settles);
-        authority.with_settler.extend(settlers.clone().map(|appointment| appointment.member));
+        let numbered = || parties.iter().map(|(&id, party)| (id, party));
+        authority.with_settler.extend(settlers.iter().map(|&(member, _)| member));
         authority
             .suspended
             .extend(numbered().filter(|(_, party)| party.suspended).map(|(id, _)| id));
         let members = numbered().filter(|(_, party)| party.role == Role::Member);
-        let venues = settlers.filter_map(|appointment| {
-            Some((appointment.member, parties.get(usize::try_from(appointment.venue.0).ok()?)?))
-        });
+        let venues =
+            settlers.iter().filter_map(|(member, venue)| Some((*member, parties.get(venue)?)));
         for (member, agent) in members.chain(venues).filter(|(_, agent)| !agent.suspended) {
             if keys.contains(&agent.key) {
                 authority.represented.insert(member);

@@ -3,17 +3,19 @@
 //! The ledger checks every `settle`, and never moves more than is owed. So a settler keeps nothing: it can be
 //! killed at any moment, and a rival or a stale plan costs it only the work of a refusal.
 //!
-//! It lists what is due once, and from then on follows the certified chain (`shift`, `view`, `accounts`). A *pass*
-//! groups all that it may settle (`authority`, `pass`), less the nets that are better left out (`rationing`). Each
-//! *round* turns the next groups into sets that leave nobody short (`funds`, `trim`) and that pay no member its
-//! gains before its losses (`exposure`), whatever becomes of those that are still `underway` (`claims`, `window`).
+//! It has validators agree once on what is due, and from then on follows the certified chain (`shift`, `view`,
+//! `accounts`), whose events also give each net its value (`worth`, `history`). A *pass* groups all that it may
+//! settle (`authority`, `pass`), less the nets that are better left out (`rationing`). Each *round* turns the next
+//! groups into sets that leave nobody short (`funds`, `trim`), whatever becomes of those that are still `underway`
+//! (`claims`, `window`). No set pays a member its gains before its losses, however stale it is (`cover`).
 //! Whoever spoils a set is kept out of the next ones (`setbacks`).
 
 mod accounts;
 mod authority;
 mod claims;
-mod exposure;
+mod cover;
 mod funds;
+mod history;
 mod pass;
 mod rationing;
 mod setbacks;
@@ -24,10 +26,11 @@ mod trim;
 mod underway;
 mod view;
 mod window;
+mod worth;
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
-use tallyrun_client::{Client, ReadError, SignError, Signer};
+use tallyrun_client::{AgreementError, Client, ReadError, SignError, Signer};
 use tallyrun_protocol::Outcome;
 use tokio::time::sleep;
 
@@ -52,6 +55,8 @@ pub enum Event {
     Round(Round),
     /// Something has failed that may recover.
     Waiting(String),
+    /// It goes on, but leaves something out, and its operator may have to act.
+    Warning(String),
 }
 
 #[derive(Clone, Debug, Default)]
@@ -69,6 +74,8 @@ pub enum Error {
     #[error(transparent)]
     Read(#[from] ReadError),
     #[error(transparent)]
+    Agreement(#[from] AgreementError),
+    #[error(transparent)]
     Sign(#[from] SignError),
     #[error("an envelope has no result yet: {0}")]
     NoResult(String),
@@ -80,6 +87,10 @@ impl Error {
         matches!(
             self,
             Self::Read(Refused(_) | TimedOut(_))
+                | Self::Agreement(
+                    AgreementError::NotReached { .. }
+                        | AgreementError::Read(Refused(_) | TimedOut(_))
+                )
                 | Self::Sign(SignError::Signer(_))
                 | Self::NoResult(_)
         )

@@ -11,8 +11,8 @@ use tallyrun_protocol::{
 use tokio::time::Instant;
 
 use crate::claims::{Claim, Claims};
-use crate::exposure::{Exposures, pair_of};
-use crate::funds::{Funds, Position, is_a_net_of_two};
+use crate::cover::{Pair, Ties, pair_of};
+use crate::funds::{Funds, Position};
 use crate::rationing::Rationing;
 use crate::setbacks::{Setbacks, Way};
 use crate::trim::{Choice, trim};
@@ -47,6 +47,8 @@ pub(crate) struct Set {
     pub legs: Vec<(Obligation, u64)>,
     /// The accounts that give more of something than they get.
     pub payers: HashSet<AccountId>,
+    /// Whether it is one leg, or only legs that are tied to each other.
+    pub is_alone: bool,
 }
 
 impl Set {
@@ -62,8 +64,6 @@ impl Set {
 pub(crate) struct Pass {
     /// Each becomes one envelope.
     groups: VecDeque<Vec<Candidate>>,
-    /// The nets that count towards exposures.
-    unfair: Vec<Digest>,
     /// Whether some net is to get less than all.
     pub holds_back: bool,
 }
@@ -99,31 +99,23 @@ impl Tactic {
 
 impl Pass {
     pub(crate) fn new<'a>(
-        view: &mut View,
+        view: &View,
         tactic: Tactic,
         underway: impl Iterator<Item = &'a Parcel>,
         may_settle: impl Fn(&Obligation) -> bool,
     ) -> Self {
-        // A member's losses may fall due a block after its gains.
-        let is_ready = |obligation: &&Obligation| {
-            obligation.trade.is_some() || obligation.settle_at <= view.complete
-        };
-        let mut ready =
-            Vec::from_iter(view.due.values().map(|due| &due.obligation).filter(is_ready));
-        let nets = ready.iter().copied().filter(|&obligation| is_a_net_of_two(obligation));
-        view.prices.learn(nets.clone());
-        let unfair = Vec::from_iter(nets.filter(|net| !view.prices.is_fair(net)).map(|net| net.id));
-
-        ready.retain(|&obligation| may_settle(obligation));
+        let due = view.due.values().map(|due| &due.obligation);
+        let ready = Vec::from_iter(due.filter(|&it| view.is_ready(it) && may_settle(it)));
+        let ties = Ties::of(view);
         let shares =
-            if tactic.rations { ration(&ready, &unfair, view) } else { vec![1.0; ready.len()] };
+            if tactic.rations { ration(&ready, &ties, view) } else { vec![1.0; ready.len()] };
         let holds_back = shares.iter().any(|&share| share < 1.0);
         let sent = underway.flat_map(|parcel| &parcel.sets).flat_map(|set| &set.legs);
         let sent = HashSet::from_iter(sent.map(|(obligation, _)| obligation.id));
         let chosen = ready.into_iter().zip(shares);
         let chosen =
             chosen.filter(|&(obligation, share)| share > 0.0 && !sent.contains(&obligation.id));
-        Self { groups: group(chosen, tactic), unfair, holds_back }
+        Self { groups: group(chosen, &ties, tactic), holds_back }
     }
 
     pub(crate) fn is_over(&self) -> bool {
@@ -148,8 +140,8 @@ impl Pass {
         underway: &Claims,
         envelopes: usize,
     ) -> Vec<Parcel> {
-        let exposures = Exposures::of(still_due(&self.unfair, view), &view.prices);
-        let mut funds = Funds::new(view, exposures, underway);
+        let ties = Ties::of(view);
+        let mut funds = Funds::new(view, &ties, underway);
         let mut parcels = Vec::new();
         for group in self.groups.drain(..envelopes.min(self.groups.len())) {
             let sets = plan(&group, view, &mut funds, setbacks);
@@ -161,15 +153,10 @@ impl Pass {
     }
 }
 
-fn still_due<'a>(ids: &[Digest], view: &'a View) -> impl Iterator<Item = &'a Obligation> + Clone {
-    ids.iter().filter_map(|id| Some(&view.due.get(id)?.obligation))
-}
-
 /// Each one's share. A trade's own obligation is never held back, since its members wait for that one.
-fn ration(ready: &[&Obligation], unfair: &[Digest], view: &View) -> Vec<f64> {
+fn ration(ready: &[&Obligation], ties: &Ties, view: &View) -> Vec<f64> {
     let no_claims = Claims::default();
-    let exposures = Exposures::of(still_due(unfair, view), &view.prices);
-    let mut funds = Funds::new(view, exposures, &no_claims);
+    let mut funds = Funds::new(view, ties, &no_claims);
     let mut rationing = Rationing::default();
     let mut shares = vec![1.0; ready.len()];
     let mut rationed = Vec::new();
@@ -189,11 +176,12 @@ fn ration(ready: &[&Obligation], unfair: &[Digest], view: &View) -> Vec<f64> {
 
 fn group<'a>(
     chosen: impl Iterator<Item = (&'a Obligation, f64)>,
+    ties: &Ties,
     tactic: Tactic,
 ) -> VecDeque<Vec<Candidate>> {
     let shuffle = RandomState::default();
     let mut order = Vec::from_iter(chosen.map(|(obligation, share)| {
-        let family = if tactic.by_pairs {
+        let family = if tactic.by_pairs || ties.on(obligation).is_some() {
             shuffle.hash_one(pair_of(obligation))
         } else {
             shuffle.hash_one(obligation.asset)
@@ -214,7 +202,7 @@ fn group<'a>(
     groups
 }
 
-/// One set, and then each of those that are kept out of sets.
+/// One set, and then each of those that are kept out of sets, with the nets that are tied to it.
 fn plan<'a>(
     group: &[Candidate],
     view: &'a View,
@@ -224,6 +212,7 @@ fn plan<'a>(
     let now = Instant::now();
     let mut together = Vec::new();
     let mut apart = Vec::new();
+    let mut tied = HashMap::<Pair, Vec<_>>::default();
     for &Candidate { id, share } in group {
         let Some(leg) = view.due.get(&id).and_then(|due| funds.leg(&due.obligation)) else {
             continue;
@@ -232,15 +221,18 @@ fn plan<'a>(
         let choice = Choice { ration: leg.allowed_part(most), part: 0, leg };
         match setbacks.way(choice.leg.obligation, now) {
             Way::InASet => together.push(choice),
-            Way::Alone => apart.push(choice),
+            Way::Alone if choice.leg.is_tied => {
+                tied.entry(pair_of(choice.leg.obligation)).or_default().push(choice);
+            }
+            Way::Alone => apart.push(vec![choice]),
             Way::NotYet => {}
         }
     }
-    fill(&mut together, &mut funds.sure);
-    apart.iter_mut().for_each(|choice| choice.take_alone(&mut funds.sure));
-    let sets = [together].into_iter().chain(apart.into_iter().map(|choice| vec![choice]));
+    let sets = [together].into_iter().chain(apart).chain(tied.into_values());
     let chosen = |mut set: Vec<Choice<'a>>| {
+        fill(&mut set, &mut funds.sure);
         set.retain(|choice| choice.part > 0);
+        set.iter().for_each(|choice| funds.drop_credit(&choice.leg));
         (!set.is_empty()).then_some(set)
     };
     sets.filter_map(chosen).collect()
@@ -251,8 +243,8 @@ fn plan<'a>(
 fn fill(set: &mut [Choice<'_>], funds: &mut [i128]) {
     // The latest day's and then the smallest are the last to be served, and the first to be cut.
     let rank = |choice: &Choice<'_>| {
-        let Obligation { settle_at, cash, .. } = choice.leg.obligation;
-        (settle_at.day(), Reverse(cash.unsigned_abs()))
+        let &Obligation { id, settle_at, cash, .. } = choice.leg.obligation;
+        (settle_at.day(), Reverse(cash.unsigned_abs()), id)
     };
     let asset = |choice: &Choice<'_>| choice.leg.obligation.asset;
     set.sort_by_cached_key(rank);
@@ -281,17 +273,27 @@ fn reserve(planned: Vec<Vec<Choice<'_>>>, funds: &mut Funds<'_>, planned_at: Hei
         courses.reserve(gains.len());
         let mut payers = HashSet::default();
         for (place, gain) in gains {
+            let account = match funds.positions[place] {
+                Position::Balance(account, _) => account,
+                Position::Void => continue,
+                Position::Credit(..) | Position::Link(_) => {
+                    assert!(gain >= 0, "a set pays for what it takes from a cover");
+                    continue;
+                }
+            };
             let course = courses.entry(place).or_default();
             course.gain += gain;
             course.need = course.need.max(-course.gain);
-            if let (Position::Balance(account, _), ..0) = (funds.positions[place], gain) {
-                payers.insert(account);
-            }
+            payers.extend((gain < 0).then_some(account));
         }
+        let pair = pair_of(set[0].leg.obligation);
+        let is_tied =
+            |Choice { leg, .. }: &Choice<'_>| leg.is_tied && pair_of(leg.obligation) == pair;
+        let is_alone = set.len() == 1 || set.iter().all(is_tied);
         let leg = |Choice { leg, part, .. }: Choice<'_>| {
-            (*leg.obligation, if part == leg.size { 0 } else { part as u64 })
+            (*leg.obligation, if part == leg.size && !leg.is_tied { 0 } else { part as u64 })
         };
-        sets.push(Set { legs: set.into_iter().map(leg).collect(), payers });
+        sets.push(Set { legs: set.into_iter().map(leg).collect(), payers, is_alone });
     }
     let mut claims = Vec::new();
     for (place, Course { gain, need }) in courses {

@@ -123,7 +123,7 @@ pub(crate) enum Way {
 impl Setbacks {
     pub(crate) fn note(&mut self, set: &Set, culprits: HashSet<PartyId>, now: Instant) {
         let ids = set.legs.iter().map(|(obligation, _)| obligation.id);
-        if set.legs.len() == 1 {
+        if set.is_alone {
             penalise(&mut self.refused, ids, now);
         } else if culprits.is_empty() {
             penalise(&mut self.unexplained, ids, now);

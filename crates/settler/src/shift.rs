@@ -5,15 +5,13 @@ use std::{sync::Arc, time::Duration};
 use foldhash::HashSet;
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use tallyrun_client::{ReadError, UnparsedBlock};
-use tallyrun_protocol::{
-    AccountId, Obligation, Outcome, Timestamp,
-    api::{ListedObligation, ObligationFilter},
-};
+use tallyrun_protocol::{AccountId, Obligation, Outcome};
 use tokio::{sync::mpsc, task::JoinSet, time::Instant};
 
 use crate::{
     Error, Event, Round, Settler,
     authority::Authority,
+    history::History,
     pass::{Parcel, Pass, Tactic},
     setbacks::Setbacks,
     underway::Underway,
@@ -22,12 +20,11 @@ use crate::{
 
 /// The least time between two passes, unless the first has settled something.
 const PAUSE: Duration = Duration::from_millis(200);
-/// The lists are one validator's word, so another is asked this often.
-const SECOND_OPINION: Duration = Duration::from_secs(10);
-/// A million fails must keep neither a core nor a validator busy all day, so each that is due adds to those two.
-/// They do not go by the time that the last took, which may have been that of an outage.
+/// A million fails must not keep a core busy all day, so each that is due adds to that. It does not go by the time
+/// that the last pass took, which may have been that of an outage.
 const PAUSE_FOR_EACH: Duration = Duration::from_micros(3);
-const SECOND_OPINION_FOR_EACH: Duration = Duration::from_micros(100);
+/// An appointment can end by time alone, so they are read at least this often.
+const AUTHORITY_PERIOD: Duration = Duration::from_secs(10);
 /// The next pass can spend what this one's envelopes bring in, so it waits for them. One that is lost delays it by this.
 const LONGEST_WAIT: Duration = Duration::from_secs(3);
 /// Rations can keep funds for what never settles, such as half a share. So a pass without them follows one that finds
@@ -43,15 +40,12 @@ pub(crate) struct Shift<'a> {
     settler: &'a Settler,
     blocks: mpsc::Receiver<Result<UnparsedBlock, ReadError>>,
     _following: JoinSet<Option<()>>,
-    /// The time of the last block that it has not seen.
-    began: Timestamp,
     view: View,
+    history: History,
     authority: Authority,
+    authority_read_at: Instant,
     setbacks: Setbacks,
     underway: Underway<'a>,
-    /// How many validators have been asked for the lists, and when the next is to be.
-    opinions: usize,
-    next_opinion: Instant,
     passes: usize,
     /// When the last of them began.
     due_before: usize,
@@ -65,6 +59,7 @@ impl<'a> Shift<'a> {
         let timeout = settler.timeout;
         let any_account = settler.client.account(AccountId(0), timeout).await?;
         let start = *any_account.proof.checkpoint();
+        let due = settler.client.agreed_due(&start, timeout).await?;
         let mut follower = settler.client.follow(start.height + 1, 0);
         let (sender, blocks) = mpsc::channel(BLOCKS_AHEAD);
         let mut following = JoinSet::new();
@@ -83,13 +78,12 @@ impl<'a> Shift<'a> {
             settler,
             blocks,
             _following: following,
-            began: start.time,
-            view: View::after(start.height),
-            authority: Authority::read(&settler.client, settler).await?,
+            view: View::after(&start, due.into_iter().map(|listed| listed.obligation)),
+            history: History::before(&start, settler),
+            authority: Authority::read(settler).await?,
+            authority_read_at: Instant::now(),
             setbacks: Setbacks::default(),
             underway: Underway::new(settler),
-            opinions: 0,
-            next_opinion: Instant::now(),
             passes: 0,
             due_before: 0,
             rationed_in_a_row: 0,
@@ -102,13 +96,14 @@ impl<'a> Shift<'a> {
     }
 
     pub(crate) async fn pass(&mut self, on_event: &mut impl FnMut(Event)) -> Result<(), Error> {
-        if Instant::now() >= self.next_opinion {
-            self.ask_for_the_lists().await?;
-        } else if self.view.authority_has_changed {
-            self.authority = Authority::read(&self.settler.client, self.settler).await?;
+        if self.view.authority_has_changed || self.authority_read_at.elapsed() >= AUTHORITY_PERIOD {
+            self.authority = Authority::read(self.settler).await?;
+            self.authority_read_at = Instant::now();
+            self.view.authority_has_changed = false;
         }
-        self.view.authority_has_changed = false;
+        // That also makes the list exact with which it began.
         self.catch_up(on_event).await?;
+        self.history.inform(&mut self.view, on_event);
         self.setbacks.forgive(Instant::now());
         self.passes += 1;
         self.has_settled = false;
@@ -136,7 +131,7 @@ impl<'a> Shift<'a> {
         )
         .await?;
         let may_settle = |obligation: &_| self.authority.may_settle(obligation);
-        Ok(Pass::new(&mut self.view, tactic, self.underway.parcels(), may_settle))
+        Ok(Pass::new(&self.view, tactic, self.underway.parcels(), may_settle))
     }
 
     /// Says whether it has sent anything.
@@ -169,27 +164,6 @@ impl<'a> Shift<'a> {
             return since.elapsed() >= pause.max(LONGEST_WAIT);
         }
         self.has_settled || since.elapsed() >= pause
-    }
-
-    /// Adds what fell due before it began. Its own validator is the first to be asked.
-    async fn ask_for_the_lists(&mut self) -> Result<(), Error> {
-        let client = self.settler.client.elsewhere(self.opinions);
-        self.opinions += 1;
-        self.authority = Authority::read(&client, self.settler).await?;
-        let mut filter = ObligationFilter { due: Some(true), ..ObligationFilter::default() };
-        let mut pause = SECOND_OPINION;
-        while self.view.has_room_for_hearsay() {
-            let mut page = client.obligations(filter, self.settler.timeout).await?.list;
-            page.retain(|listed| listed.obligation.due_since <= Some(self.began));
-            page.iter().for_each(|listed| self.view.hear_of(listed.obligation));
-            pause += SECOND_OPINION_FOR_EACH * page.len() as u32;
-            filter.after = page.last().map(|last| last.place);
-            if page.len() < ListedObligation::PAGE {
-                break;
-            }
-        }
-        self.next_opinion = Instant::now() + pause;
-        Ok(())
     }
 
     fn unknown_accounts<'v>(&self, of: impl Iterator<Item = &'v Obligation>) -> HashSet<AccountId> {
@@ -267,7 +241,8 @@ impl<'a> Shift<'a> {
             let culprits =
                 self.view.activity.culprits(set, parcel.planned_at, outcome, &self.authority);
             self.setbacks.note(set, culprits, Instant::now());
-            self.view.doubt(set, outcome);
+            self.view.authority_has_changed |=
+                matches!(outcome, Outcome::Unauthorized | Outcome::Suspended);
         }
     }
 }

@@ -1,8 +1,13 @@
 //! The planner against a few lines that stand for the ledger. `tests/test_clearing_day.py` runs the whole on validators.
 
+mod rivals;
+
 use std::collections::{BTreeMap, BTreeSet};
 
-use rand::{RngExt, SeedableRng, seq::SliceRandom};
+use rand::{
+    RngExt, SeedableRng,
+    seq::{IteratorRandom, SliceRandom},
+};
 use rand_chacha::ChaCha8Rng;
 use tallyrun_protocol::*;
 use tokio::time::Instant;
@@ -69,10 +74,17 @@ impl Day {
     }
 
     fn show(&mut self) {
-        self.view.due.clear();
-        self.due.values().for_each(|&obligation| self.view.hear_of(obligation));
+        let mut view = std::mem::take(&mut self.view);
+        let known = view.due.iter().map(|(&id, due)| (id, due.obligation)).collect();
+        let block = Checkpoint { time: view.time, ..Checkpoint::default() };
+        view.observe(&block, std::iter::empty(), changes(&known, &self.due).into_iter());
         let sides = self.due.values().flat_map(Obligation::sides);
-        for AccountId(id) in BTreeSet::from_iter(sides.map(|side| side.account)) {
+        self.show_balances(&mut view, BTreeSet::from_iter(sides.map(|side| side.account.0)));
+        self.view = view;
+    }
+
+    fn show_balances(&self, view: &mut View, accounts: impl IntoIterator<Item = u64>) {
+        for id in accounts {
             let own = self.balances.range((id, 0)..(id + 1, 0));
             let holdings = own.map(|(&(_, asset), &amount)| Holding {
                 asset: AssetId(asset),
@@ -84,25 +96,31 @@ impl Day {
                 holdings: holdings.collect(),
                 held: Vec::new(),
             };
-            self.view.accounts.note(AccountId(id), Height(0), Some(&account));
+            view.accounts.note(AccountId(id), Height(0), Some(&account));
         }
     }
 
-    /// The ledger must take each set.
-    fn execute(&mut self, set: &Set) {
+    /// Nothing, if the ledger would refuse it.
+    fn try_to_execute(&mut self, set: &Set) -> Option<()> {
+        let (mut balances, mut rests) = (self.balances.clone(), Vec::new());
         for leg in set.terms().legs {
-            let obligation = self.due.get_mut(&leg.obligation).unwrap();
-            let moved = obligation.part(leg.part).unwrap();
+            let mut obligation = self.due.get(&leg.obligation).copied().filter(is_not_stopped)?;
+            let moved = obligation.part(leg.part)?;
             for (side, asset, gain) in obligation.gains(moved) {
-                *self.balances.entry((side.account.0, asset.0)).or_default() += gain;
+                *balances.entry((side.account.0, asset.0)).or_default() += gain;
             }
             obligation.quantity -= moved.quantity;
             obligation.cash -= moved.cash;
-            if obligation.remaining().size() == 0 {
-                self.due.remove(&leg.obligation);
-            }
+            rests.push(obligation);
         }
-        assert!(self.balances.values().all(|&amount| amount >= 0));
+        self.balances = balances.values().all(|&amount| amount >= 0).then_some(balances)?;
+        for rest in rests {
+            match rest.remaining().size() {
+                0 => self.due.remove(&rest.id),
+                _ => self.due.insert(rest.id, rest),
+            };
+        }
+        Some(())
     }
 
     /// The envelopes that are underway commit in a random order, and more are planned after each.
@@ -110,11 +128,10 @@ impl Day {
         let mut due_before = 0;
         for number in 1..=6 {
             self.show();
-            let is_free = |obligation: &Obligation| obligation.low.mark != Mark::Stopped;
             let mut tactic = Tactic::of_pass(number, due_before, self.due.len());
             tactic.rations = number <= 3;
             due_before = self.due.len();
-            let mut pass = Pass::new(&mut self.view, tactic, std::iter::empty(), is_free);
+            let mut pass = Pass::new(&self.view, tactic, std::iter::empty(), is_not_stopped);
             let mut claims = Claims::default();
             let mut underway = Vec::new();
             while !pass.is_over() || !underway.is_empty() {
@@ -125,7 +142,10 @@ impl Day {
                 underway.shuffle(&mut rand::rng());
                 let Some(parcel) = underway.pop() else { continue };
                 claims.add(&parcel.claims, -1);
-                parcel.sets.iter().for_each(|set| self.execute(set));
+                parcel
+                    .sets
+                    .iter()
+                    .for_each(|set| self.try_to_execute(set).expect("the ledger takes it"));
                 self.show();
             }
         }
@@ -134,6 +154,29 @@ impl Day {
     fn balance(&self, account: u64, asset: u64) -> i128 {
         self.balances.get(&(account, asset)).copied().unwrap_or(0)
     }
+}
+
+fn is_not_stopped(obligation: &Obligation) -> bool {
+    obligation.low.mark != Mark::Stopped
+}
+
+fn notice(change: Change, obligation: Obligation) -> Notice {
+    let event = Event {
+        index: (!matches!(change, Change::Due | Change::Lapsed)).then_some(0),
+        postings: Vec::new(),
+        reference: Reference::default(),
+        what: What::Obligation { change, obligation },
+    };
+    Notice { member: obligation.low.member, number: 0, endings: Vec::new(), events: vec![event] }
+}
+
+/// The notices of a block that leads from the one to the other.
+fn changes(old: &BTreeMap<Digest, Obligation>, new: &BTreeMap<Digest, Obligation>) -> Vec<Notice> {
+    let ended = old.values().filter(|it| !new.contains_key(&it.id));
+    let ends = ended.map(|&it| notice(Change::Settled, Obligation { quantity: 0, cash: 0, ..it }));
+    let change = |id| if old.contains_key(id) { Change::Settled } else { Change::Due };
+    let changed = new.iter().filter(|&(id, it)| old.get(id) != Some(it));
+    ends.chain(changed.map(|(id, &it)| notice(change(id), it))).collect()
 }
 
 #[test]
@@ -261,7 +304,7 @@ fn whoever_spoils_a_set_is_sent_alone_for_a_while_and_nobody_else_is() {
     let mut day = Day::default();
     let nets = [0, 1].map(|member| *day.net((member, HOUSE), 1, 10, 100));
     let payers = [AccountId(0), AccountId(1)].into_iter().collect();
-    let set = Set { legs: nets.map(|net| (net, 0)).into(), payers };
+    let set = Set { legs: nets.map(|net| (net, 0)).into(), payers, is_alone: false };
     let (mut froze, mut spent) = (Activity::default(), Activity::default());
     froze.note(Height(1), &Transaction::Freeze { account: AccountId(0) }, &[]);
     [0, HOUSE].into_iter().for_each(|account| spent.note_spending(Height(1), AccountId(account)));

@@ -25,9 +25,7 @@ impl Choice<'_> {
 
     /// From nothing to the largest part that the funds pay for without any other leg.
     pub(crate) fn take_alone(&mut self, funds: &mut [i128]) {
-        let leg = &self.leg;
-        let affordable = leg.moves(leg.size).map(|flow| leg.parts_for(flow, funds[flow.from]).0);
-        self.take(leg.allowed_part(affordable.fold(self.ration, u128::min)), funds);
+        self.take(self.leg.affordable_part(self.ration, funds), funds);
     }
 }
 

@@ -1,15 +1,18 @@
 //! What is due, and what the accounts concerned can spend, as far as the settler has followed the chain.
 
-use foldhash::HashMap;
+use std::collections::BTreeSet;
+
+use foldhash::{HashMap, HashSet};
 use tallyrun_protocol::{
     AccountId, Change, Checkpoint, Digest, Envelope, EnvelopeResult, Height, Leg, Legs, Notice,
-    Obligation, Outcome, Timestamp, Transaction,
+    Obligation, Timestamp, Transaction,
 };
 
-use crate::{accounts::Accounts, exposure::Prices, pass::Set, setbacks::Activity};
-
-/// A liar could list obligations without end. So many take 1.5 GB, and the rest wait until those have settled.
-const MAX_HEARSAY: usize = 5_000_000;
+use crate::{
+    accounts::Accounts,
+    setbacks::Activity,
+    worth::{Valuer, Worth},
+};
 
 #[derive(Default)]
 pub(crate) struct View {
@@ -17,9 +20,9 @@ pub(crate) struct View {
     pub height: Height,
     pub time: Timestamp,
     pub due: HashMap<Digest, Box<Due>>,
-    /// All nets of this date and of earlier ones have fallen due.
-    pub complete: Timestamp,
-    pub prices: Prices,
+    /// Those of them that are not known to be fair.
+    odd: HashSet<Digest>,
+    valuer: Valuer,
     pub accounts: Accounts,
     pub authority_has_changed: bool,
     pub activity: Activity,
@@ -27,35 +30,42 @@ pub(crate) struct View {
 
 pub(crate) struct Due {
     pub obligation: Obligation,
-    /// Whether an event has told of it. Otherwise it is only a validator's word.
-    is_proven: bool,
+    pub worth: Worth,
 }
 
 impl View {
-    pub(crate) fn after(height: Height) -> Self {
-        Self { height, ..Self::default() }
+    /// `due` is [what validators agree](tallyrun_client::Client::agreed_due) was due in that block. Its entries may
+    /// be of later blocks, and nothing may be planned until the view has seen those.
+    pub(crate) fn after(block: &Checkpoint, due: impl IntoIterator<Item = Obligation>) -> Self {
+        let &Checkpoint { height, time, .. } = block;
+        let mut view = Self { height, time, valuer: Valuer::after(time), ..Self::default() };
+        due.into_iter().for_each(|obligation| view.update(obligation));
+        view
     }
 
-    pub(crate) fn has_room_for_hearsay(&self) -> bool {
-        self.due.len() < MAX_HEARSAY
+    /// A net is not, until all of its date have fallen due: a member's losses may come a block after its gains.
+    pub(crate) fn is_ready(&self, obligation: &Obligation) -> bool {
+        obligation.trade.is_some() || obligation.settle_at <= self.valuer.complete
     }
 
-    /// From a list that is no older than [`Self::height`], so that later events correct it. A second opinion
-    /// only adds, or any liar could pass a bare payment off as a fair trade.
-    pub(crate) fn hear_of(&mut self, obligation: Obligation) {
-        self.due
-            .entry(obligation.id)
-            .or_insert_with(|| Box::new(Due { obligation, is_proven: false }));
+    /// The nets that are ready, and not known to be fair.
+    pub(crate) fn odd_nets(&self) -> impl Iterator<Item = &Due> {
+        self.odd.iter().map(|id| &*self.due[id]).filter(|net| self.is_ready(&net.obligation))
     }
 
-    /// Forgets what a refusal suggests was a lie. If it was true, the next validator lists it again.
-    pub(crate) fn doubt(&mut self, set: &Set, outcome: Outcome) {
-        self.authority_has_changed |= matches!(outcome, Outcome::Unauthorized | Outcome::Suspended);
-        if let [(Obligation { id, .. }, _)] = set.legs[..]
-            && matches!(outcome, Outcome::UnknownObligation | Outcome::NotDue | Outcome::BadPart)
-            && self.due.get(&id).is_some_and(|known| !known.is_proven)
-        {
-            self.due.remove(&id);
+    /// The dates whose nets only the [history](crate::history) can value.
+    pub(crate) fn unvalued_dates(&self) -> BTreeSet<Timestamp> {
+        let unknown = self.odd_nets().filter(|net| net.worth == Worth::Unknown);
+        unknown.map(|net| net.obligation.settle_at).collect()
+    }
+
+    pub(crate) fn value(&mut self, nets: Vec<(Digest, Worth)>) {
+        for (id, worth) in nets {
+            let Some(net) = self.due.get_mut(&id) else { continue };
+            net.worth = worth;
+            if worth == Worth::Fair {
+                self.odd.remove(&id);
+            }
         }
     }
 
@@ -75,8 +85,8 @@ impl View {
                 self.activity.note(block.height, &entry.transaction, &envelope.content().signers);
             }
         }
-        let mut turns = 0;
         for notice in notices {
+            self.valuer.note(&notice);
             for ending in &notice.endings {
                 self.touch(ending.instruction.account);
             }
@@ -87,16 +97,15 @@ impl View {
                 let Some((change, obligation)) = event.obligation() else { continue };
                 // Both members get each event.
                 if notice.member == obligation.low.member {
-                    turns += usize::from(event.index.is_none());
                     self.observe_event(change, *obligation);
                 }
             }
         }
-        if turns < Obligation::TURNS_PER_BLOCK {
-            self.complete = block.time;
-        }
+        let valued = self.valuer.end_block(block.time);
+        self.value(valued);
         if self.due.is_empty() {
             self.due.shrink_to_fit();
+            self.odd.shrink_to_fit();
         }
         if self.accounts.len() > 4 * self.due.len() {
             self.accounts = Accounts::default();
@@ -134,14 +143,21 @@ impl View {
     }
 
     fn observe_event(&mut self, change: Change, obligation: Obligation) {
-        if change == Change::Due {
-            self.complete = self.complete.max(Timestamp(obligation.settle_at.0.saturating_sub(1)));
-        }
         if change.ends(&obligation) {
             self.due.remove(&obligation.id);
+            self.odd.remove(&obligation.id);
         } else if obligation.due_since.is_some() {
-            self.due.insert(obligation.id, Box::new(Due { obligation, is_proven: true }));
+            self.update(obligation);
         }
+    }
+
+    fn update(&mut self, obligation: Obligation) {
+        let new = || {
+            let worth = Worth::at_sight(&obligation);
+            self.odd.extend((worth != Worth::Fair).then_some(obligation.id));
+            Box::new(Due { obligation, worth })
+        };
+        self.due.entry(obligation.id).or_insert_with(new).obligation = obligation;
     }
 
     /// The account's funds may have been moved or held, by an amount that only a new read tells.
