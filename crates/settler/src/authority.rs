@@ -8,16 +8,36 @@ use tallyrun_protocol::{
 
 use crate::Settler;
 
+/// Validators answer from different heights, so they agree only roughly on the work that a payer has left.
+const WORK_STEPS: u64 = 256;
+
 /// What the validators must agree on of each party.
 #[derive(Clone, Copy, PartialEq)]
 struct Party {
     role: Role,
     key: PublicKey,
     suspended: bool,
+    /// Of today, in [steps](WORK_STEPS). It is 0 unless the settler has the key.
+    work_left: u64,
+}
+
+impl Party {
+    fn of(
+        PartyStatus { role, key, suspended, quotas, used, .. }: PartyStatus,
+        own: &[PublicKey],
+    ) -> Self {
+        let step = quotas.work_per_day / WORK_STEPS + 1;
+        let left = quotas.work_per_day.saturating_sub(used.work_per_day / step * step);
+        Self { role, key, suspended, work_left: if own.contains(&key) { left } else { 0 } }
+    }
 }
 
 #[derive(Default)]
 pub(crate) struct Authority {
+    /// The places of the keys that it signs with. A key that is replaced or suspended would spoil each envelope.
+    pub keys: Vec<usize>,
+    /// What the first of those, which pays, has left of today's work.
+    pub work_left: u64,
     /// The members for which one of its keys counts.
     represented: HashSet<PartyId>,
     with_settler: HashSet<PartyId>,
@@ -29,7 +49,7 @@ pub(crate) struct Authority {
 impl Authority {
     pub(crate) async fn read(settler: &Settler) -> Result<Self, AgreementError> {
         let keys = Vec::from_iter(settler.keys.iter().map(|key| key.public()));
-        let party = |PartyStatus { role, key, suspended, .. }| Party { role, key, suspended };
+        let party = |status| Party::of(status, &keys);
         let parties = |list: Vec<_>| (0..).map(PartyId).zip(list.into_iter().map(party)).collect();
         let settlers = |list: Vec<Appointment>| {
             list.iter().filter(|it| it.settles).map(|it| ((it.member, it.venue), ())).collect()
@@ -49,6 +69,10 @@ impl Authority {
         keys: &[PublicKey],
     ) -> Self {
         let mut authority = Self::default();
+        let owner = |key| parties.values().find(|party| party.key == key && !party.suspended);
+        authority.keys.extend((0..keys.len()).filter(|&place| owner(keys[place]).is_some()));
+        authority.work_left =
+            keys.iter().find_map(|&key| owner(key)).map_or(0, |payer| payer.work_left);
         let numbered = || parties.iter().map(|(&id, party)| (id, party));
         authority.with_settler.extend(settlers.iter().map(|&(member, _)| member));
         authority

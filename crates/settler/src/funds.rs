@@ -20,7 +20,7 @@ pub(crate) enum Position {
 
 pub(crate) struct Funds<'a> {
     view: &'a View,
-    ties: &'a Ties,
+    pub ties: &'a Ties,
     underway: &'a Claims,
     places: HashMap<Position, usize>,
     pub positions: Vec<Position>,

@@ -5,19 +5,23 @@
 //!
 //! It has validators agree once on what is due, and from then on follows the certified chain (`shift`, `view`,
 //! `accounts`), whose events also give each net its value (`worth`, `history`). A *pass* groups all that it may
-//! settle (`authority`, `pass`), less the nets that are better left out (`rationing`). Each *round* turns the next
-//! groups into sets that leave nobody short (`funds`, `trim`), whatever becomes of those that are still `underway`
-//! (`claims`, `window`). No set pays a member its gains before its losses, however stale it is (`cover`).
-//! Whoever spoils a set is kept out of the next ones (`setbacks`).
+//! settle (`authority`, `pass`, `groups`, `rings`), less the nets that are better left out (`rationing`). Each
+//! *round* turns the next groups into sets that leave nobody short (`funds`, `trim`), whatever becomes of those that
+//! are still `underway` (`claims`, `window`). No set pays a member its gains before its losses, however stale it is
+//! (`cover`). Whoever spoils a set is kept out of the next ones (`setbacks`), and nobody gets all of the day's work
+//! (`budget`).
 
 mod accounts;
 mod authority;
+mod budget;
 mod claims;
 mod cover;
 mod funds;
+mod groups;
 mod history;
 mod pass;
 mod rationing;
+mod rings;
 mod setbacks;
 mod shift;
 #[cfg(test)]
@@ -40,7 +44,8 @@ const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
 
 pub struct Settler {
     pub client: Client,
-    /// Members' own keys, or those of venues that members have appointed to settle. The first pays.
+    /// Members' own keys, or those of venues that members have appointed to settle. The first that is
+    /// in force pays.
     pub keys: Vec<Arc<dyn Signer>>,
     /// The most envelopes that it has on their way at once. Most have up to 240 legs.
     pub envelopes: usize,
@@ -109,10 +114,7 @@ impl Settler {
         loop {
             let step = match &mut shift {
                 Some(shift) => Shift::pass(shift, &mut on_event).await,
-                None => Shift::begin(self).await.map(|begun| {
-                    on_event(Event::Started { members: begun.members() });
-                    shift = Some(begun);
-                }),
+                None => Shift::begin(self, &mut on_event).await.map(|begun| shift = Some(begun)),
             };
             let Err(error) = step else { continue };
             if !error.may_pass() {

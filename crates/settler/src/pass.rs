@@ -1,21 +1,22 @@
 //! One pass over all that is due, a round of envelopes at a time.
 
-use std::cmp::Reverse;
 use std::collections::VecDeque;
-use std::hash::BuildHasher;
 
-use foldhash::{HashMap, HashMapExt, HashSet, quality::RandomState};
+use foldhash::{HashMap, HashMapExt, HashSet};
 use tallyrun_protocol::{
-    AccountId, Digest, Entry, Height, Obligation, SettlementLeg, SettlementSet, Transaction,
+    AccountId, Entry, Height, Obligation, SettlementLeg, SettlementSet, Timestamp, Transaction,
 };
 use tokio::time::Instant;
 
+use crate::budget::Budget;
 use crate::claims::{Claim, Claims};
 use crate::cover::{Pair, Ties, pair_of};
 use crate::funds::{Funds, Position};
+use crate::groups::{Candidate, group};
 use crate::rationing::Rationing;
+use crate::rings::Search;
 use crate::setbacks::{Setbacks, Way};
-use crate::trim::{Choice, trim};
+use crate::trim::{Choice, fill};
 use crate::view::View;
 
 /// The usual legs of one envelope. A block takes little of its heaviest lanes unless the others have as much, so
@@ -34,6 +35,7 @@ pub(crate) struct Parcel {
     pub claims: Vec<Claim>,
     /// The last block that the settler had seen.
     pub planned_at: Height,
+    pub authority_read_at: Timestamp,
 }
 
 impl Parcel {
@@ -52,6 +54,10 @@ pub(crate) struct Set {
 }
 
 impl Set {
+    pub(crate) fn work(&self) -> u64 {
+        Transaction::Settle(self.terms()).work(1)
+    }
+
     pub(crate) fn terms(&self) -> SettlementSet {
         let legs = self
             .legs
@@ -68,30 +74,25 @@ pub(crate) struct Pass {
     pub holds_back: bool,
 }
 
-#[derive(Clone, Copy)]
-struct Candidate {
-    id: Digest,
-    /// The most that it is to get. From 1 on that is all.
-    share: f64,
-}
-
 /// How a pass goes about it.
 #[derive(Clone, Copy)]
 pub(crate) struct Tactic {
-    group: usize,
+    pub group: usize,
     /// A ring is most often in one security, so as a rule those stay together. Otherwise pairs of members do,
-    /// whose debts in different securities offset. The order is new each time.
-    by_pairs: bool,
+    /// whose debts in different securities offset. Tied nets always go by pairs. The order is new each time.
+    pub by_pairs: bool,
+    pub rings: Option<Search>,
     pub rations: bool,
 }
 
 impl Tactic {
-    /// Large groups are for what the last pass has hardly lessened.
+    /// Large groups and the search for rings are for what the last pass has hardly lessened.
     pub(crate) fn of_pass(number: usize, due_before: usize, due: usize) -> Self {
         let is_stuck = (due_before - due_before / 20..=2 * due_before).contains(&due);
         Self {
             group: if is_stuck { LARGE_GROUP } else { SMALL_GROUP },
             by_pairs: is_stuck && number.is_multiple_of(3),
+            rings: is_stuck.then_some(Search::ALL[number % Search::ALL.len()]),
             rations: true,
         }
     }
@@ -115,7 +116,9 @@ impl Pass {
         let chosen = ready.into_iter().zip(shares);
         let chosen =
             chosen.filter(|&(obligation, share)| share > 0.0 && !sent.contains(&obligation.id));
-        Self { groups: group(chosen, &ties, tactic), holds_back }
+        let no_claims = Claims::default();
+        let groups = group(chosen.collect(), Funds::new(view, &ties, &no_claims), tactic);
+        Self { groups, holds_back }
     }
 
     pub(crate) fn is_over(&self) -> bool {
@@ -138,15 +141,18 @@ impl Pass {
         view: &View,
         setbacks: &Setbacks,
         underway: &Claims,
+        budget: &mut Budget,
         envelopes: usize,
     ) -> Vec<Parcel> {
         let ties = Ties::of(view);
         let mut funds = Funds::new(view, &ties, underway);
         let mut parcels = Vec::new();
         for group in self.groups.drain(..envelopes.min(self.groups.len())) {
-            let sets = plan(&group, view, &mut funds, setbacks);
+            let sets = plan(&group, view, &mut funds, setbacks, budget);
             if !sets.is_empty() {
-                parcels.push(reserve(sets, &mut funds, view.height));
+                let parcel = reserve(sets, &mut funds, view);
+                parcel.sets.iter().for_each(|set| budget.charge(set));
+                parcels.push(parcel);
             }
         }
         parcels
@@ -174,51 +180,22 @@ fn ration(ready: &[&Obligation], ties: &Ties, view: &View) -> Vec<f64> {
     shares
 }
 
-fn group<'a>(
-    chosen: impl Iterator<Item = (&'a Obligation, f64)>,
-    ties: &Ties,
-    tactic: Tactic,
-) -> VecDeque<Vec<Candidate>> {
-    let shuffle = RandomState::default();
-    let mut order = Vec::from_iter(chosen.map(|(obligation, share)| {
-        let family = if tactic.by_pairs || ties.on(obligation).is_some() {
-            shuffle.hash_one(pair_of(obligation))
-        } else {
-            shuffle.hash_one(obligation.asset)
-        };
-        (family, shuffle.hash_one(obligation.id), Candidate { id: obligation.id, share })
-    }));
-    order.sort_unstable_by_key(|&(family, lot, _)| (family, lot));
-    let mut groups = VecDeque::<Vec<Candidate>>::new();
-    for kin in
-        order.chunk_by(|one, next| one.0 == next.0).flat_map(|family| family.chunks(tactic.group))
-    {
-        let candidates = kin.iter().map(|&(.., candidate)| candidate);
-        match groups.back_mut().filter(|last| last.len() + kin.len() <= tactic.group) {
-            Some(last) => last.extend(candidates),
-            None => groups.push_back(candidates.collect()),
-        }
-    }
-    groups
-}
-
 /// One set, and then each of those that are kept out of sets, with the nets that are tied to it.
 fn plan<'a>(
     group: &[Candidate],
     view: &'a View,
     funds: &mut Funds<'a>,
     setbacks: &Setbacks,
+    budget: &Budget,
 ) -> Vec<Vec<Choice<'a>>> {
     let now = Instant::now();
     let mut together = Vec::new();
     let mut apart = Vec::new();
     let mut tied = HashMap::<Pair, Vec<_>>::default();
-    for &Candidate { id, share } in group {
-        let Some(leg) = view.due.get(&id).and_then(|due| funds.leg(&due.obligation)) else {
-            continue;
-        };
-        let most = if share < 1.0 { (leg.size as f64 * share).round() as u128 } else { leg.size };
-        let choice = Choice { ration: leg.allowed_part(most), part: 0, leg };
+    for &Candidate { id, share, ring } in group {
+        let due = view.due.get(&id).filter(|due| budget.allows(&due.obligation));
+        let Some(leg) = due.and_then(|due| funds.leg(&due.obligation)) else { continue };
+        let choice = Choice { ring, ..Choice::new(leg, share) };
         match setbacks.way(choice.leg.obligation, now) {
             Way::InASet => together.push(choice),
             Way::Alone if choice.leg.is_tied => {
@@ -238,25 +215,8 @@ fn plan<'a>(
     sets.filter_map(chosen).collect()
 }
 
-/// Where cash is short, cuts spread through a large set until little is left. So it first gets what each leg can
-/// have alone, then what each security can, and last what takes several.
-fn fill(set: &mut [Choice<'_>], funds: &mut [i128]) {
-    // The latest day's and then the smallest are the last to be served, and the first to be cut.
-    let rank = |choice: &Choice<'_>| {
-        let &Obligation { id, settle_at, cash, .. } = choice.leg.obligation;
-        (settle_at.day(), Reverse(cash.unsigned_abs()), id)
-    };
-    let asset = |choice: &Choice<'_>| choice.leg.obligation.asset;
-    set.sort_by_cached_key(rank);
-    set.iter_mut().for_each(|choice| choice.take_alone(funds));
-    set.sort_by_cached_key(asset);
-    set.chunk_by_mut(|one, next| asset(one) == asset(next)).for_each(|kin| trim(kin, funds));
-    set.sort_by_cached_key(rank);
-    trim(set, funds);
-}
-
 /// Takes the envelope's gains out of the funds again, and sets aside the most that it needs at any point.
-fn reserve(planned: Vec<Vec<Choice<'_>>>, funds: &mut Funds<'_>, planned_at: Height) -> Parcel {
+fn reserve(planned: Vec<Vec<Choice<'_>>>, funds: &mut Funds<'_>, view: &View) -> Parcel {
     #[derive(Default)]
     struct Course {
         gain: i128,
@@ -300,5 +260,5 @@ fn reserve(planned: Vec<Vec<Choice<'_>>>, funds: &mut Funds<'_>, planned_at: Hei
         funds.sure[place] -= gain + need;
         claims.extend((need > 0).then(|| (funds.positions[place], need)));
     }
-    Parcel { sets, claims, planned_at }
+    Parcel { sets, claims, planned_at: view.height, authority_read_at: view.authority_read_at }
 }

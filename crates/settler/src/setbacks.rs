@@ -1,17 +1,21 @@
 //! After a refusal: who caused it, and what is kept out of sets for a while.
 //!
 //! A set settles whole or not at all, so one member could void each set that it is in, by settling a part
-//! first, or by freezing or emptying its account for one block.
+//! first, by freezing or emptying its account for one block, or by taking back the settler's appointment.
 
-use std::time::Duration;
+use std::{ops::RangeInclusive, time::Duration};
 
 use foldhash::{HashMap, HashSet};
 use tallyrun_protocol::{
-    AccountId, Digest, Height, Obligation, Outcome, PartyId, PublicKey, Transaction,
+    AccountId, Digest, Height, Obligation, Outcome, PartyId, PublicKey, Timestamp, Transaction,
 };
 use tokio::time::Instant;
 
-use crate::{authority::Authority, pass::Set};
+use crate::{
+    authority::Authority,
+    pass::{Parcel, Set},
+    view::View,
+};
 
 /// A penalty begins at a second, and doubles with each refusal up to this. It is forgotten as long after its end.
 const LONGEST_PENALTY: Duration = Duration::from_secs(256);
@@ -25,6 +29,8 @@ pub(crate) struct Activity(HashMap<Deed, Height>);
 #[derive(PartialEq, Eq, Hash)]
 enum Deed {
     Spent(AccountId),
+    /// A `settle` has taken from it.
+    Paid(AccountId),
     Froze(AccountId),
     Marked(Digest, PartyId),
     /// With the payer of the `settle`.
@@ -39,6 +45,14 @@ impl Activity {
 
     pub(crate) fn note_spending(&mut self, height: Height, account: AccountId) {
         self.0.insert(Deed::Spent(account), height);
+    }
+
+    pub(crate) fn note_payment(&mut self, height: Height, account: AccountId) {
+        self.0.insert(Deed::Paid(account), height);
+    }
+
+    fn was_done(&self, deed: Deed, since: Height) -> bool {
+        self.0.get(&deed).is_some_and(|&height| height > since)
     }
 
     pub(crate) fn note(
@@ -69,7 +83,7 @@ impl Activity {
         outcome: Outcome,
         authority: &Authority,
     ) -> HashSet<PartyId> {
-        let was_done = |deed| self.0.get(&deed).is_some_and(|&height| height > planned_at);
+        let was_done = |deed| self.was_done(deed, planned_at);
         let lacks_funds =
             matches!(outcome, Outcome::InsufficientCash | Outcome::InsufficientSecurities);
         let mut culprits = HashSet::default();
@@ -97,6 +111,79 @@ impl Activity {
     }
 }
 
+/// Why a set was refused.
+pub(crate) enum Cause {
+    /// None, if nothing explains it.
+    Culprits(HashSet<PartyId>),
+    Rival,
+}
+
+impl Cause {
+    /// The view has seen the block of the refusal.
+    pub(crate) fn of(
+        set: &Set,
+        parcel: &Parcel,
+        outcome: Outcome,
+        view: &View,
+        authority: &Authority,
+    ) -> Self {
+        let culprits = if outcome == Outcome::Unauthorized {
+            view.dismissals.culprits(set, parcel.authority_read_at..=view.time)
+        } else {
+            view.activity.culprits(set, parcel.planned_at, outcome, authority)
+        };
+        if culprits.is_empty() && was_overtaken(set, parcel.planned_at, outcome, view) {
+            return Self::Rival;
+        }
+        Self::Culprits(culprits)
+    }
+}
+
+/// Whether another `settle` has taken an obligation or the funds of this set, and so explains its refusal.
+fn was_overtaken(set: &Set, planned_at: Height, outcome: Outcome, view: &View) -> bool {
+    match outcome {
+        Outcome::ObligationTaken | Outcome::BadPart | Outcome::UnknownObligation => {
+            set.legs.iter().any(|(then, _)| {
+                view.due
+                    .get(&then.id)
+                    .is_none_or(|now| now.obligation.remaining() != then.remaining())
+            })
+        }
+        Outcome::InsufficientCash | Outcome::InsufficientSecurities => {
+            set.payers.iter().any(|&payer| view.activity.was_done(Deed::Paid(payer), planned_at))
+        }
+        _ => false,
+    }
+}
+
+/// For each member, when it last did what can end a settler's authority, and when its last mandate runs out.
+#[derive(Default)]
+pub(crate) struct Dismissals(HashMap<PartyId, [Option<Timestamp>; 2]>);
+
+impl Dismissals {
+    /// Says whether the transaction is of that kind.
+    pub(crate) fn note(&mut self, time: Timestamp, transaction: &Transaction) -> bool {
+        let (member, until) = match transaction {
+            Transaction::Appoint(appointment) => (appointment.member, None),
+            Transaction::GrantMandate { member, limits, .. } => (*member, limits.until),
+            Transaction::RevokeMandate { member, .. }
+            | Transaction::RotateKey { party: member, .. } => (*member, None),
+            _ => return false,
+        };
+        let times = self.0.entry(member).or_default();
+        *times = [Some(time), until.or(times[1])];
+        true
+    }
+
+    /// The members of the set that may have dismissed the settler in this time.
+    fn culprits(&self, set: &Set, span: RangeInclusive<Timestamp>) -> HashSet<PartyId> {
+        let members =
+            set.legs.iter().flat_map(|(obligation, _)| obligation.sides()).map(|side| side.member);
+        let times = |member| self.0.get(&member).into_iter().flatten().flatten();
+        members.filter(|&member| times(member).any(|time| span.contains(time))).collect()
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Setbacks {
     members: HashMap<PartyId, Penalty>,
@@ -121,7 +208,14 @@ pub(crate) enum Way {
 }
 
 impl Setbacks {
-    pub(crate) fn note(&mut self, set: &Set, culprits: HashSet<PartyId>, now: Instant) {
+    pub(crate) fn note(&mut self, set: &Set, cause: Cause, now: Instant) {
+        match cause {
+            Cause::Culprits(culprits) => self.blame(set, culprits, now),
+            Cause::Rival => self.note_a_rival(set, now),
+        }
+    }
+
+    fn blame(&mut self, set: &Set, culprits: HashSet<PartyId>, now: Instant) {
         let ids = set.legs.iter().map(|(obligation, _)| obligation.id);
         if set.is_alone {
             penalise(&mut self.refused, ids, now);
@@ -129,6 +223,18 @@ impl Setbacks {
             penalise(&mut self.unexplained, ids, now);
         }
         penalise(&mut self.members, culprits, now);
+    }
+
+    /// A rival is no fault, and may die at any time, so no penalty grows. The legs of a set go alone for a moment,
+    /// in case the rival's aim was to void it.
+    fn note_a_rival(&mut self, set: &Set, now: Instant) {
+        for (Obligation { id, .. }, _) in &set.legs {
+            self.refused.remove(id);
+            self.unexplained.remove(id);
+        }
+        if !set.is_alone {
+            self.blame(set, HashSet::default(), now);
+        }
     }
 
     pub(crate) fn forgive(&mut self, now: Instant) {

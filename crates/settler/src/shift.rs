@@ -1,6 +1,6 @@
 //! The settler's loop: it follows the chain, and plans more envelopes whenever a block has made room for them.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use foldhash::HashSet;
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
@@ -11,9 +11,10 @@ use tokio::{sync::mpsc, task::JoinSet, time::Instant};
 use crate::{
     Error, Event, Round, Settler,
     authority::Authority,
+    budget::Budget,
     history::History,
-    pass::{Parcel, Pass, Tactic},
-    setbacks::Setbacks,
+    pass::{Parcel, Pass, Set, Tactic},
+    setbacks::{Cause, Setbacks},
     underway::Underway,
     view::View,
 };
@@ -24,7 +25,7 @@ const PAUSE: Duration = Duration::from_millis(200);
 /// that the last pass took, which may have been that of an outage.
 const PAUSE_FOR_EACH: Duration = Duration::from_micros(3);
 /// An appointment can end by time alone, so they are read at least this often.
-const AUTHORITY_PERIOD: Duration = Duration::from_secs(10);
+const AUTHORITY_PERIOD_MS: u64 = 10_000;
 /// The next pass can spend what this one's envelopes bring in, so it waits for them. One that is lost delays it by this.
 const LONGEST_WAIT: Duration = Duration::from_secs(3);
 /// Rations can keep funds for what never settles, such as half a share. So a pass without them follows one that finds
@@ -43,7 +44,7 @@ pub(crate) struct Shift<'a> {
     view: View,
     history: History,
     authority: Authority,
-    authority_read_at: Instant,
+    budget: Budget,
     setbacks: Setbacks,
     underway: Underway<'a>,
     passes: usize,
@@ -55,7 +56,10 @@ pub(crate) struct Shift<'a> {
 }
 
 impl<'a> Shift<'a> {
-    pub(crate) async fn begin(settler: &'a Settler) -> Result<Self, Error> {
+    pub(crate) async fn begin(
+        settler: &'a Settler,
+        on_event: &mut impl FnMut(Event),
+    ) -> Result<Self, Error> {
         let timeout = settler.timeout;
         let any_account = settler.client.account(AccountId(0), timeout).await?;
         let start = *any_account.proof.checkpoint();
@@ -74,32 +78,32 @@ impl<'a> Shift<'a> {
                 }
             }
         });
-        Ok(Self {
+        let mut shift = Self {
             settler,
             blocks,
             _following: following,
             view: View::after(&start, due.into_iter().map(|listed| listed.obligation)),
             history: History::before(&start, settler),
-            authority: Authority::read(settler).await?,
-            authority_read_at: Instant::now(),
+            authority: Authority::default(),
+            budget: Budget::default(),
             setbacks: Setbacks::default(),
             underway: Underway::new(settler),
             passes: 0,
             due_before: 0,
             rationed_in_a_row: 0,
             has_settled: false,
-        })
-    }
-
-    pub(crate) fn members(&self) -> usize {
-        self.authority.members()
+        };
+        shift.authority.keys.extend(0..settler.keys.len());
+        shift.read_authority(on_event).await?;
+        on_event(Event::Started { members: shift.authority.members() });
+        Ok(shift)
     }
 
     pub(crate) async fn pass(&mut self, on_event: &mut impl FnMut(Event)) -> Result<(), Error> {
-        if self.view.authority_has_changed || self.authority_read_at.elapsed() >= AUTHORITY_PERIOD {
-            self.authority = Authority::read(self.settler).await?;
-            self.authority_read_at = Instant::now();
-            self.view.authority_has_changed = false;
+        if self.view.authority_has_changed
+            || self.view.time.since(self.view.authority_read_at) >= AUTHORITY_PERIOD_MS
+        {
+            self.read_authority(on_event).await?;
         }
         // That also makes the list exact with which it began.
         self.catch_up(on_event).await?;
@@ -118,6 +122,12 @@ impl<'a> Shift<'a> {
             let pass = self.begin_pass(tactic).await?;
             self.go_through(pass, on_event).await?;
         }
+        for [one, other] in self.budget.newly_spent() {
+            on_event(Event::Warning(format!(
+                "members {one} and {other} have had more of today's work than is left, so what they \
+                 owe each other waits until midnight UTC, or until the governors raise `work_per_day`"
+            )));
+        }
         let ended = Instant::now();
         while !self.has_rested(ended) {
             self.follow_one(on_event).await?;
@@ -130,7 +140,9 @@ impl<'a> Shift<'a> {
             self.unknown_accounts(self.view.due.values().map(|due| &due.obligation)),
         )
         .await?;
-        let may_settle = |obligation: &_| self.authority.may_settle(obligation);
+        let may_settle = |obligation: &_| {
+            self.authority.may_settle(obligation) && self.budget.allows(obligation)
+        };
         Ok(Pass::new(&self.view, tactic, self.underway.parcels(), may_settle))
     }
 
@@ -148,7 +160,13 @@ impl<'a> Shift<'a> {
             }
             let room = self.underway.room().min(ROUND);
             self.read_accounts(self.unknown_accounts(pass.next(room, &self.view))).await?;
-            let parcels = pass.round(&self.view, &self.setbacks, &self.underway.claims, room);
+            let parcels = pass.round(
+                &self.view,
+                &self.setbacks,
+                &self.underway.claims,
+                &mut self.budget,
+                room,
+            );
             if !parcels.is_empty() {
                 has_sent = true;
                 self.send(parcels).await?;
@@ -164,6 +182,22 @@ impl<'a> Shift<'a> {
             return since.elapsed() >= pause.max(LONGEST_WAIT);
         }
         self.has_settled || since.elapsed() >= pause
+    }
+
+    async fn read_authority(&mut self, on_event: &mut impl FnMut(Event)) -> Result<(), Error> {
+        let read = Authority::read(self.settler).await?;
+        for &lost in self.authority.keys.iter().filter(|place| !read.keys.contains(place)) {
+            let key = self.settler.keys[lost].public();
+            on_event(Event::Warning(format!(
+                "the key {key} is no party's, or its party is suspended; going on without it"
+            )));
+        }
+        let underway = self.underway.parcels().flat_map(|parcel| &parcel.sets).map(Set::work).sum();
+        self.budget.renew(self.view.time, read.work_left.saturating_sub(underway));
+        self.authority = read;
+        self.view.authority_read_at = self.view.time;
+        self.view.authority_has_changed = false;
+        Ok(())
     }
 
     fn unknown_accounts<'v>(&self, of: impl Iterator<Item = &'v Obligation>) -> HashSet<AccountId> {
@@ -184,7 +218,7 @@ impl<'a> Shift<'a> {
 
     async fn send(&mut self, parcels: Vec<Parcel>) -> Result<(), Error> {
         let Settler { client, keys, .. } = self.settler;
-        let keys = Vec::from_iter(keys.iter().map(Arc::as_ref));
+        let keys = Vec::from_iter(self.authority.keys.iter().map(|&place| &*keys[place]));
         let signing = parcels.iter().map(|parcel| client.sign_with(parcel.entries(), &keys));
         let envelopes = try_join_all(signing).await?;
         for (parcel, envelope) in parcels.into_iter().zip(envelopes) {
@@ -208,10 +242,14 @@ impl<'a> Shift<'a> {
         }
         let block = self.blocks.recv().await.expect("the follower lives as long as the shift")?;
         let mut own = Vec::new();
+        let payer = self.authority.keys.first().map(|&place| self.settler.keys[place].public());
         let others = block.executed().filter_map(|(envelope, result)| {
             if self.underway.has(&result.envelope) {
                 own.push(result);
                 return None;
+            }
+            if Some(envelope.payer()) == payer.as_ref() {
+                self.budget.spend(envelope.charge());
             }
             Some((envelope, result))
         });
@@ -238,9 +276,11 @@ impl<'a> Shift<'a> {
             }
             round.refused_legs += set.legs.len();
             round.refusal = Some(outcome);
-            let culprits =
-                self.view.activity.culprits(set, parcel.planned_at, outcome, &self.authority);
-            self.setbacks.note(set, culprits, Instant::now());
+            self.setbacks.note(
+                set,
+                Cause::of(set, parcel, outcome, &self.view, &self.authority),
+                Instant::now(),
+            );
             self.view.authority_has_changed |=
                 matches!(outcome, Outcome::Unauthorized | Outcome::Suspended);
         }

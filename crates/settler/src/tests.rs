@@ -1,5 +1,7 @@
 //! The planner against a few lines that stand for the ledger. `tests/test_clearing_day.py` runs the whole on validators.
 
+mod fails;
+mod refusals;
 mod rivals;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,9 +16,10 @@ use tokio::time::Instant;
 
 use crate::{
     authority::Authority,
+    budget::Budget,
     claims::Claims,
     pass::{Pass, Set, Tactic},
-    setbacks::{Activity, Setbacks, Way},
+    setbacks::{Activity, Cause, Setbacks, Way},
     view::View,
 };
 
@@ -135,7 +138,9 @@ impl Day {
             let mut claims = Claims::default();
             let mut underway = Vec::new();
             while !pass.is_over() || !underway.is_empty() {
-                for parcel in pass.round(&self.view, &Setbacks::default(), &claims, 2) {
+                for parcel in
+                    pass.round(&self.view, &Setbacks::default(), &claims, &mut ample_budget(), 2)
+                {
                     claims.add(&parcel.claims, 1);
                     underway.push(parcel);
                 }
@@ -154,6 +159,12 @@ impl Day {
     fn balance(&self, account: u64, asset: u64) -> i128 {
         self.balances.get(&(account, asset)).copied().unwrap_or(0)
     }
+}
+
+fn ample_budget() -> Budget {
+    let mut budget = Budget::default();
+    budget.renew(Timestamp(0), u64::MAX);
+    budget
 }
 
 fn is_not_stopped(obligation: &Obligation) -> bool {
@@ -240,6 +251,30 @@ fn a_member_that_fails_a_small_loss_gets_the_rest_of_its_gain() {
 }
 
 #[test]
+fn a_sale_that_fails_frees_no_gain_and_holds_back_no_loss() {
+    let mut day = Day::with(&[(HOUSE, 0, 5_000_000), (1, 0, 2_000)]);
+    day.net((0, HOUSE), 1, 0, 1_000);
+    day.net((0, HOUSE), 2, 0, -2_000).low.mark = Mark::Stopped;
+    day.net((1, HOUSE), 2, 0, -2_000);
+    (0..2).for_each(|seller| _ = day.net((seller, HOUSE), 3, 30, 3_000));
+    day.settle();
+    assert_eq!([day.balance(0, 0), day.balance(1, 0)], [0, 0]);
+}
+
+#[test]
+fn a_dates_own_gains_cover_its_losses_so_that_an_older_gain_stays_free() {
+    let mut day = Day::with(&[(HOUSE, 0, 5_000_000)]);
+    let older = day.net((0, HOUSE), 1, 0, 1_000).id;
+    day.net((0, HOUSE), 1, 0, 1_000).settle_at = Timestamp(5);
+    let loss = day.net((0, HOUSE), 2, 0, -1_000);
+    loss.settle_at = Timestamp(5);
+    loss.low.mark = Mark::Stopped;
+    day.view.time = Timestamp(5);
+    day.settle();
+    assert!(!day.due.contains_key(&older) && day.due.len() == 2);
+}
+
+#[test]
 fn no_net_settles_until_all_of_its_date_have_fallen_due() {
     let mut day = Day::with(&[(HOUSE, 0, 1_000)]);
     day.net((0, HOUSE), 1, 0, 1_000).settle_at = Timestamp(5);
@@ -296,26 +331,5 @@ fn no_plan_is_refused_in_any_order_of_its_envelopes_and_with_any_amounts() {
         }
         day.settle();
         assert!(day.due.len() < count, "seed {seed}");
-    }
-}
-
-#[test]
-fn whoever_spoils_a_set_is_sent_alone_for_a_while_and_nobody_else_is() {
-    let mut day = Day::default();
-    let nets = [0, 1].map(|member| *day.net((member, HOUSE), 1, 10, 100));
-    let payers = [AccountId(0), AccountId(1)].into_iter().collect();
-    let set = Set { legs: nets.map(|net| (net, 0)).into(), payers, is_alone: false };
-    let (mut froze, mut spent) = (Activity::default(), Activity::default());
-    froze.note(Height(1), &Transaction::Freeze { account: AccountId(0) }, &[]);
-    [0, HOUSE].into_iter().for_each(|account| spent.note_spending(Height(1), AccountId(account)));
-    for (activity, outcome) in [(froze, Outcome::Frozen), (spent, Outcome::InsufficientCash)] {
-        let (mut setbacks, now) = (Setbacks::default(), Instant::now());
-        setbacks.note(
-            &set,
-            activity.culprits(&set, Height(0), outcome, &Authority::default()),
-            now,
-        );
-        assert_eq!(nets.map(|net| setbacks.way(&net, now)), [Way::Alone, Way::InASet]);
-        assert_eq!(setbacks.way(&nets[0], now + std::time::Duration::from_secs(2)), Way::InASet);
     }
 }

@@ -1,5 +1,9 @@
 //! Chooses the parts of a set, greedily, and by the ledger's exact rules.
 
+use std::cmp::Reverse;
+
+use tallyrun_protocol::{Digest, Obligation};
+
 use crate::funds::Leg;
 
 /// After so many turns a cut takes at least a thousandth of its leg. That doubles with every second turn, so that
@@ -14,9 +18,16 @@ pub(crate) struct Choice<'a> {
     pub part: u128,
     /// The most that it is to get, which the ledger allows as a part.
     pub ration: u128,
+    /// The number of the [ring](crate::rings) that it was found in.
+    pub ring: Option<usize>,
 }
 
-impl Choice<'_> {
+impl<'a> Choice<'a> {
+    pub(crate) fn new(leg: Leg<'a>, share: f64) -> Self {
+        let most = if share < 1.0 { (leg.size as f64 * share).round() as u128 } else { leg.size };
+        Self { ration: leg.allowed_part(most), part: 0, leg, ring: None }
+    }
+
     fn take(&mut self, part: u128, funds: &mut [i128]) {
         self.leg.apply(self.part, -1, funds);
         self.leg.apply(part, 1, funds);
@@ -27,6 +38,28 @@ impl Choice<'_> {
     pub(crate) fn take_alone(&mut self, funds: &mut [i128]) {
         self.take(self.leg.affordable_part(self.ration, funds), funds);
     }
+}
+
+/// The latest day's and then the smallest are the last to be served, and the first to be cut. A dated payment has
+/// no cash, and is as large as its quantity.
+pub(crate) fn rank(choice: &Choice<'_>) -> (u64, Reverse<u128>, Digest) {
+    let &Obligation { id, settle_at, quantity, cash, .. } = choice.leg.obligation;
+    (settle_at.day(), Reverse(if cash == 0 { quantity } else { cash }.unsigned_abs()), id)
+}
+
+/// Where cash is short, cuts spread through a large set until little is left. So it first gets what each leg can
+/// have alone, then what each ring and each security can, and last what takes several.
+pub(crate) fn fill(set: &mut [Choice<'_>], funds: &mut [i128]) {
+    let asset = |choice: &Choice<'_>| choice.leg.obligation.asset;
+    set.sort_by_cached_key(rank);
+    set.iter_mut().for_each(|choice| choice.take_alone(funds));
+    set.sort_by_key(|choice| choice.ring);
+    let rings = set.chunk_by_mut(|one, next| one.ring == next.ring);
+    rings.filter(|ring| ring[0].ring.is_some()).for_each(|ring| trim(ring, funds));
+    set.sort_by_cached_key(|choice| (asset(choice), rank(choice)));
+    set.chunk_by_mut(|one, next| asset(one) == asset(next)).for_each(|kin| trim(kin, funds));
+    set.sort_by_cached_key(rank);
+    trim(set, funds);
 }
 
 /// Raises each leg to its ration, and then cuts those that take from a position which is short, the last first,

@@ -5,12 +5,12 @@ use std::collections::BTreeSet;
 use foldhash::{HashMap, HashSet};
 use tallyrun_protocol::{
     AccountId, Change, Checkpoint, Digest, Envelope, EnvelopeResult, Height, Leg, Legs, Notice,
-    Obligation, Timestamp, Transaction,
+    Obligation, Posting, Timestamp, Transaction,
 };
 
 use crate::{
     accounts::Accounts,
-    setbacks::Activity,
+    setbacks::{Activity, Dismissals},
     worth::{Valuer, Worth},
 };
 
@@ -24,8 +24,11 @@ pub(crate) struct View {
     odd: HashSet<Digest>,
     valuer: Valuer,
     pub accounts: Accounts,
+    /// The time of the last block that it had seen when the authority was read.
+    pub authority_read_at: Timestamp,
     pub authority_has_changed: bool,
     pub activity: Activity,
+    pub dismissals: Dismissals,
 }
 
 pub(crate) struct Due {
@@ -91,8 +94,10 @@ impl View {
                 self.touch(ending.instruction.account);
             }
             for event in &notice.events {
-                for posting in &event.postings {
-                    self.accounts.add(block.height, posting.account, posting.asset, posting.amount);
+                for &Posting { account, asset, amount, .. } in &event.postings {
+                    if self.accounts.add(block.height, account, asset, amount) && amount < 0 {
+                        self.activity.note_payment(block.height, account);
+                    }
                 }
                 let Some((change, obligation)) = event.obligation() else { continue };
                 // Both members get each event.
@@ -113,18 +118,15 @@ impl View {
     }
 
     fn observe_transaction(&mut self, transaction: &Transaction) {
-        use Transaction::{Appoint, Freeze, GrantMandate, RevokeMandate, RotateKey, Unfreeze};
+        use Transaction::{Freeze, Unfreeze};
         if let Some(legs) = transaction.legs() {
             self.observe_legs(legs);
         }
         if let &(Freeze { account } | Unfreeze { account }) = transaction {
             self.accounts.outdate(self.height, account);
         }
-        self.authority_has_changed |= transaction.decision().is_some()
-            || matches!(
-                transaction,
-                Appoint(_) | GrantMandate { .. } | RevokeMandate { .. } | RotateKey { .. }
-            );
+        self.authority_has_changed |=
+            self.dismissals.note(self.time, transaction) || transaction.decision().is_some();
     }
 
     fn observe_legs(&mut self, legs: Legs) {

@@ -302,10 +302,16 @@ impl World {
         let mut setbacks = Setbacks::default();
         if self.dice.random_bool(0.2) {
             let spoilt = Set { legs: Vec::new(), payers: Default::default(), is_alone: false };
-            setbacks.note(&spoilt, [PartyId(1)].into_iter().collect(), Instant::now());
+            setbacks.note(
+                &spoilt,
+                Cause::Culprits([PartyId(1)].into_iter().collect()),
+                Instant::now(),
+            );
         }
         let mut pass = Pass::new(view, tactic, std::iter::empty(), is_not_stopped);
-        for parcel in pass.round(view, &setbacks, &Claims::default(), usize::MAX) {
+        for parcel in
+            pass.round(view, &setbacks, &Claims::default(), &mut ample_budget(), usize::MAX)
+        {
             // The legs and the later sets come in an order of the planner's own dice.
             let mut sets = parcel.sets;
             sets.sort_by_key(|set| set.legs.iter().map(|leg| leg.0.id).min());

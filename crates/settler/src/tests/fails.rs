@@ -1,0 +1,64 @@
+//! What can settle does, and in its order, however many fails stand beside it.
+
+use super::*;
+
+const TODAY: Timestamp = Timestamp(3 * Timestamp::DAY_MS);
+
+fn add_a_ring(day: &mut Day, members: u64) {
+    for seller in 0..members {
+        day.trade((seller, (seller + 1) % members), 1, 100, 500_000).settle_at = TODAY;
+    }
+}
+
+#[test]
+fn a_ring_settles_beside_an_older_fail_that_is_owed_onward() {
+    let mut day = Day::default();
+    add_a_ring(&mut day, 3);
+    let chain = [(0, 3), (3, 4)].map(|route| day.trade(route, 1, 100, 500_000).id);
+    day.settle();
+    assert_eq!(BTreeSet::from_iter(day.due.into_keys()), chain.into());
+}
+
+#[test]
+fn a_ring_settles_beside_many_fails_in_its_security_even_of_its_own_members() {
+    let mut day = Day::default();
+    add_a_ring(&mut day, 4);
+    // Each cycle of these lacks some cash, and none settles in parts.
+    for nth in 0..20_000 {
+        let route = (nth % 20, (nth + 1 + nth / 20 % 19) % 20);
+        day.trade(route, 1, 100, 1_000_000 * (1 + i128::from(route.0))).whole = true;
+    }
+    day.settle();
+    assert!(day.due.values().all(|left| left.whole));
+}
+
+#[test]
+fn cash_goes_round_a_ring_of_several_securities_beside_many_fails() {
+    let mut day = Day::with(&[(0, 1, 10), (1, 2, 10), (2, 3, 10)]);
+    for seller in 0..3 {
+        day.trade((seller, (seller + 1) % 3), seller + 1, 10, 5_000);
+        (0..2_000)
+            .for_each(|nth| _ = day.trade((10 + nth % 50, 60 + nth / 50), seller + 1, 10, 5_000));
+    }
+    day.settle();
+    assert_eq!(day.due.len(), 6_000);
+}
+
+#[test]
+fn scarce_cash_goes_to_earlier_days_first_across_envelopes() {
+    let mut day = Day::with(&[(0, 0, 10 * 10_000)]);
+    day.balances.extend((1..=500).map(|asset| ((HOUSE, asset), 1_000_000)));
+    (0..10).for_each(|nth| _ = day.trade((HOUSE, 0), 1 + 37 * nth, 100, 10_000));
+    (0..2_000).for_each(|nth| day.trade((HOUSE, 0), 1 + nth % 500, 100, 20_000).settle_at = TODAY);
+    day.settle();
+    assert!(day.due.values().all(|left| left.settle_at == TODAY));
+}
+
+#[test]
+fn a_large_dated_payment_comes_before_a_small_purchase() {
+    let mut day = Day::with(&[(0, 0, 10_000), (1, 1, 10)]);
+    day.trade((1, 0), 1, 10, 5_000);
+    day.trade((0, 2), 0, 10_000, 0);
+    day.settle();
+    assert_eq!(day.balance(2, 0), 10_000);
+}

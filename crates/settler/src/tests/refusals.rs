@@ -1,0 +1,83 @@
+//! Who is kept out after a refusal, and for how long.
+
+use std::time::Duration;
+
+use super::*;
+
+#[test]
+fn whoever_spoils_a_set_is_sent_alone_for_a_while_and_nobody_else_is() {
+    let mut day = Day::default();
+    let nets = [0, 1].map(|member| *day.net((member, HOUSE), 1, 10, 100));
+    let payers = [AccountId(0), AccountId(1)].into_iter().collect();
+    let set = Set { legs: nets.map(|net| (net, 0)).into(), payers, is_alone: false };
+    let (mut froze, mut spent) = (Activity::default(), Activity::default());
+    froze.note(Height(1), &Transaction::Freeze { account: AccountId(0) }, &[]);
+    [0, HOUSE].into_iter().for_each(|account| spent.note_spending(Height(1), AccountId(account)));
+    for (activity, outcome) in [(froze, Outcome::Frozen), (spent, Outcome::InsufficientCash)] {
+        let (mut setbacks, now) = (Setbacks::default(), Instant::now());
+        setbacks.note(
+            &set,
+            Cause::Culprits(activity.culprits(&set, Height(0), outcome, &Authority::default())),
+            now,
+        );
+        assert_eq!(nets.map(|net| setbacks.way(&net, now)), [Way::Alone, Way::InASet]);
+        assert_eq!(setbacks.way(&nets[0], now + Duration::from_secs(2)), Way::InASet);
+    }
+}
+
+/// Plans one set, lets `spoil` happen before it commits, and notes its refusal.
+fn refuse(
+    day: &mut Day,
+    spoil: impl FnOnce(&mut Day),
+    outcome: Outcome,
+    setbacks: &mut Setbacks,
+    now: Instant,
+) {
+    day.show();
+    let mut pass = Pass::new(&day.view, Tactic::of_pass(1, 0, 1), std::iter::empty(), |_| true);
+    let parcel = pass
+        .round(&day.view, &Setbacks::default(), &Claims::default(), &mut ample_budget(), 1)
+        .remove(0);
+    spoil(day);
+    day.show();
+    let set = &parcel.sets[0];
+    setbacks.note(set, Cause::of(set, &parcel, outcome, &day.view, &Authority::default()), now);
+}
+
+#[test]
+fn a_member_that_dismisses_the_settler_for_a_moment_is_kept_out_and_nobody_else_is() {
+    let (member, venue) = (PartyId(0), PartyId(100));
+    let limits = Box::new(MandateLimits { until: Some(Timestamp(15)), ..MandateLimits::default() });
+    let unappointed =
+        Appointment { member, venue, books: true, settles: false, currency: AssetId::CASH };
+    for (time, dismissal) in [
+        (15, Transaction::Appoint(unappointed)),
+        (15, Transaction::RevokeMandate { member, venue }),
+        (5, Transaction::GrantMandate { member, venue, limits }),
+    ] {
+        let mut day = Day::with(&[(HOUSE, 0, 200), (0, 1, 10), (1, 1, 10)]);
+        let nets = [0, 1].map(|member| *day.net((member, HOUSE), 1, 10, 100));
+        let long_ago = Transaction::RevokeMandate { member: PartyId(1), venue };
+        day.view.dismissals.note(Timestamp(5), &long_ago);
+        (day.view.authority_read_at, day.view.time) = (Timestamp(10), Timestamp(20));
+        let (mut setbacks, now) = (Setbacks::default(), Instant::now());
+        let dismiss = |day: &mut Day| _ = day.view.dismissals.note(Timestamp(time), &dismissal);
+        refuse(&mut day, dismiss, Outcome::Unauthorized, &mut setbacks, now);
+        assert_eq!(nets.map(|net| setbacks.way(&net, now)), [Way::Alone, Way::InASet]);
+    }
+}
+
+#[test]
+fn no_number_of_races_that_a_rival_has_won_makes_a_trade_wait() {
+    for (trades, wait) in [(1, 0), (2, 1)] {
+        let mut day = Day::with(&[(0, 1, 2_000), (1, 0, 2_000)]);
+        let trade = (0..trades).map(|_| *day.trade((0, 1), 1, 1_000, 1_000)).collect::<Vec<_>>()[0];
+        let (mut setbacks, mut now) = (Setbacks::default(), Instant::now());
+        for _ in 0..8 {
+            now += Duration::from_secs(200);
+            let take_a_part = |day: &mut Day| day.due.get_mut(&trade.id).unwrap().quantity -= 10;
+            refuse(&mut day, take_a_part, Outcome::ObligationTaken, &mut setbacks, now);
+        }
+        assert_eq!(setbacks.way(&trade, now + Duration::from_secs(wait)), Way::InASet);
+    }
+}
