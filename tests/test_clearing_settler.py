@@ -1,0 +1,274 @@
+"""What `tallyrun settler` promises beside restarts, rivals, liars and spiteful members."""
+
+import contextlib
+import json
+import time
+import urllib.error
+import urllib.request
+from dataclasses import replace
+
+import pytest
+
+import tallyrun as t
+from desk import VENUE, in_seconds, open_desk
+from devnet import PATIENCE, eventually
+from false_api import false_api
+from known_issue import KnownIssue
+from tallyrun._codec import decode_as, encode
+from tallyrun._hashing import digest
+
+HOUSE, SHARE = 9, 500
+"""The house's account has plenty of everything."""
+
+
+@pytest.fixture
+def desk(tmp_path):
+    with open_desk(tmp_path, "--no-settler") as desk:
+        yield desk
+
+
+@pytest.fixture
+def distant_desk(tmp_path):
+    with open_desk(tmp_path, "--no-settler", "--delays", "continents") as desk:
+        yield desk
+
+
+def bare(payer, payee, cash, date):
+    """Two trades whose net is a payment."""
+    return [
+        t.Book(payee, payer, SHARE, 1, t.CASH, cash + 1, date),
+        t.Book(payer, payee, SHARE, 1, t.CASH, 1, date),
+    ]
+
+
+def cash_of(desk, account):
+    return desk.holdings(account).get(t.CASH, 0)
+
+
+def settle_a_trade(desk, seller=91, buyer=92):
+    """Returns once a settler has settled a new, funded trade of these members."""
+    until = in_seconds(600)
+    name = f"T{time.time_ns() % 10**12}@{until}"
+    terms = [(seller, t.Side.DELIVER, buyer), (buyer, t.Side.RECEIVE, seller)]
+    sides = [
+        t.Instruction(member, side, 100 + member, other, 101 + seller, 1, 100, name, until)
+        for member, side, other in terms
+    ]
+    date = in_seconds(0)
+    desk.send([side.dated(date) for side in sides], seller, buyer)
+    trade = t.Obligation.id_of_trade((seller, buyer), name)
+    desk.client.obligation_end(trade, seller, timeout=PATIENCE)
+
+
+def let_the_settler_pass(desk):
+    """By then it has sent whatever it would, with all that it reads at its start."""
+    eventually(lambda: not desk.owed(due=False))
+    for _ in range(4):
+        settle_a_trade(desk)
+
+
+@contextlib.contextmanager
+def settler_with_notes(desk, options):
+    """Yields a way to read what it has told its operator."""
+    path = desk.network.folder / "notes"
+    with path.open("w") as log, desk.start(f"settler {options}", stdout=log, stderr=log) as settler:
+        try:
+            yield path.read_text
+        finally:
+            settler.kill()
+
+
+@contextlib.contextmanager
+def relay_before(desk, validator, alter):
+    """Commands then reach the validator through it. `alter` takes a path and a true answer."""
+
+    def answer(path, body):
+        binary = dict.fromkeys(["accept", "content-type"], "application/octet-stream")
+        request = urllib.request.Request(desk.network.urls[validator] + path, body or None, binary)
+        try:
+            with urllib.request.urlopen(request, timeout=PATIENCE) as true:
+                return 200, alter(path, true.read())
+        except urllib.error.HTTPError as refusal:
+            return refusal.code, refusal.read()
+
+    with false_api(answer) as url:
+        edit_the_addresses(desk, lambda listed: listed[validator].update(api=url))
+        yield
+
+
+def edit_the_addresses(desk, edit):
+    path = desk.network.folder / "network.json"
+    network = json.loads(path.read_text())
+    edit(network["validators"])
+    path.write_text(json.dumps(network))
+
+
+def book_a_disguised_gain_and_loss(desk, *more_buyers):
+    """Six others give the share a price of 100.00. Returns the accounts that gain and lose."""
+    gains, loses = desk.empty_accounts(20, 20)
+    desk.fund({(gains, SHARE): 1})
+    date, buyers = in_seconds(6), [*range(101, 107), *more_buyers]
+    books = [t.Book(HOUSE, buyer, SHARE, 10, t.CASH, 1_000_00, date) for buyer in buyers]
+    books += [
+        t.Book(gains, HOUSE, SHARE, 1, t.CASH, 40_000_00, date),
+        t.Book(HOUSE, loses, SHARE, 1, t.CASH, 80_000_00, date),
+    ]
+    desk.send(books, VENUE)
+    return gains, loses
+
+
+def test_a_restarted_settler_knows_the_price_though_the_fair_nets_have_settled(desk):
+    # Only a settler that knows the price lets one of these buy without the other.
+    buyers = desk.empty_accounts(21, 21)
+    gains, loses = book_a_disguised_gain_and_loss(desk, *buyers)
+    with desk.settler():
+        eventually(lambda: len(desk.owed()) == 4)
+    with desk.settler():
+        let_the_settler_pass(desk)
+        desk.fund({(buyers[0], t.CASH): 1_000_00})
+        eventually(lambda: len(desk.owed(21)) == 1)
+        assert cash_of(desk, gains) == 0
+        desk.fund({(loses, t.CASH): 80_000_00})
+        eventually(lambda: not desk.owed(20))
+
+
+def test_a_price_that_is_pruned_is_not_guessed(desk):
+    gains, loses = book_a_disguised_gain_and_loss(desk)
+    with desk.settler():
+        eventually(lambda: len(desk.owed()) == 2)
+    network, height = desk.network, desk.client.account(0).proof.checkpoint.height
+    tight = dict(snapshot_period_ms=1_000, snapshot_min_mib=0, retention_mib=1, min_results_ms=0)
+    for validator in range(4):
+        network.kill(validator)
+        network.start(validator, history=tight)
+        network.wait_until_healthy(validator)
+
+    def is_pruned():
+        desk.send([t.Transfer(0, 100, t.CASH, 1)] * 8_000, 0)
+        return all(int(network.get(it, "/v1/status")["oldest"]) > height for it in range(4))
+
+    eventually(is_pruned)
+    with settler_with_notes(desk, desk.key(VENUE)) as notes:
+        eventually(lambda: "prices are unknown" in notes() or cash_of(desk, gains))
+        let_the_settler_pass(desk)
+        assert cash_of(desk, gains) == 0
+        desk.fund({(loses, t.CASH): 80_000_00})
+        eventually(lambda: not desk.owed())
+
+
+def test_two_settlers_pay_nobody_more_than_it_is_owed_on_balance(distant_desk):
+    desk, members = distant_desk, range(20, 30)
+    gains, loses = desk.empty_accounts(*members), desk.empty_accounts(*members)
+    with desk.settler(), desk.settler("rival", validator=2):
+        books = []
+        for nth in range(len(members)):
+            date = in_seconds(10 + 1.1 * nth)
+            books += bare(HOUSE, gains[nth], 2_000_00, date)
+            books += bare(loses[nth], HOUSE, 1_000_00, date)
+        desk.send(books, VENUE)
+        let_the_settler_pass(desk)
+        assert max(cash_of(desk, it) for it in gains) <= 1_000_00
+        desk.fund({(it, t.CASH): 1_000_00 for it in loses})
+        eventually(lambda: not desk.owed())
+    assert {cash_of(desk, it) for it in gains} == {2_000_00}
+
+
+@pytest.mark.parametrize("lie", ["omits the loss", "reverses the loss", "stops a sale"])
+def test_one_validators_false_list_neither_frees_a_gain_nor_holds_up_a_sale(desk, lie):
+    (gains, loses), date = desk.empty_accounts(20, 20), in_seconds(6)
+    loss, sale = bare(loses, HOUSE, 5_000_00, date), t.Book(HOUSE, 121, 3, 1, t.CASH, 100, date)
+    desk.send([*bare(HOUSE, gains, 1_000_00, date), *loss, sale], VENUE)
+    eventually(lambda: len(desk.owed(due=True)) == 3)
+    told, page = [], tuple[t.ListedObligation, ...]
+
+    def falsify(listed):
+        net = listed.obligation
+        if net.id != (sale.net if lie == "stops a sale" else loss[0].net):
+            return [listed]
+        told.append(lie)
+        false = {
+            "omits the loss": [],
+            "reverses the loss": [replace(net, cash=-net.cash)],
+            "stops a sale": [replace(net, low=replace(net.low, mark=t.Mark.STOPPED))],
+        }
+        return [replace(listed, obligation=it) for it in false[lie]]
+
+    def alter(path, body):
+        if not path.startswith("/v1/obligations"):
+            return body
+        return encode(tuple(it for true in decode_as(page, body) for it in falsify(true)), page)
+
+    with relay_before(desk, 0, alter), desk.settler():
+        eventually(lambda: told and not desk.owed(21))
+        let_the_settler_pass(desk)
+    assert cash_of(desk, gains) == 0
+
+
+def test_a_settler_with_one_address_says_what_it_needs(desk):
+    edit_the_addresses(desk, lambda listed: [it.update(api=listed[0]["api"]) for it in listed])
+    with settler_with_notes(desk, desk.key(VENUE)) as notes:
+        assert "give it every validator's address" in eventually(
+            lambda: notes().endswith("\n") and notes()
+        )
+
+
+def test_one_member_cannot_use_up_the_settlers_work(desk):
+    quotas = t.Quotas(10**6, 4 * 10**6, 10**4, 10**6, 2 << 20)
+    governor = t.SecretKey(digest("development-governor", b""))
+    motion = desk.client.sign([t.Propose(t.SetQuotas(VENUE, quotas))], [governor])
+    assert list(desk.client.submit(motion).outcomes) == [t.Outcome.SETTLED]
+    with settler_with_notes(desk, desk.key(VENUE)) as notes:
+        date = in_seconds(12)
+        nets = [(asset, date + later) for asset in range(1, 1_001) for later in range(12)]
+        desk.send([t.Book(9, 109, asset, 1, t.CASH, 1, date) for asset, date in nets], 9)
+        let_the_settler_pass(desk)
+        eventually(lambda: "members 9 and 9 have had more" in notes())
+        settle_a_trade(desk)
+
+
+@pytest.mark.parametrize("replaced", [21, 23])
+def test_a_settler_goes_on_without_a_key_that_is_replaced(desk, replaced):
+    desk.send([t.RevokeMandate(it, VENUE) for it in (21, 22, 23)], 21, 22, 23)
+    with settler_with_notes(desk, f"{desk.key(21)} {desk.key(23)}") as notes:
+        eventually(lambda: "settling for 2 members" in notes())
+        key = t.SecretKey.generate().prove(desk.network.genesis.network, t.ForSigning(replaced))
+        desk.send([t.RotateKey(replaced, key)], replaced)
+        settle_a_trade(desk, seller=21 + 23 - replaced, buyer=22)
+        assert "going on without it" in notes()
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="U9")
+def test_a_loss_at_a_wrong_price_holds_a_gain_back_in_a_thin_market_too(desk):
+    (gains, loses), date = desk.empty_accounts(20, 20), in_seconds(6)
+    loss = t.Book(HOUSE, loses, SHARE, 1, t.CASH, 80_000_00, date)
+    desk.send([*bare(HOUSE, gains, 1_000_00, date), loss], VENUE)
+    with desk.settler():
+        let_the_settler_pass(desk)
+    if cash_of(desk, gains):
+        raise KnownIssue
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="U9")
+def test_a_gain_is_not_planned_before_a_loss_falls_due(desk):
+    (gains, loses), date = desk.empty_accounts(20, 20), in_seconds(6)
+    later = date + 2_000 * PATIENCE
+    desk.send(bare(HOUSE, gains, 1_000_00, date) + bare(loses, HOUSE, 2_000_00, later), VENUE)
+    eventually(lambda: desk.owed(due=True))
+    with desk.settler():
+        for _ in range(2):
+            settle_a_trade(desk)
+    if cash_of(desk, gains):
+        raise KnownIssue
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="U10")
+def test_a_member_that_stops_a_net_does_not_give_up_its_honest_trades(desk):
+    date = in_seconds(6)
+    honest, stolen = (t.Book(120, HOUSE, 121, 10, t.CASH, cash, date) for cash in (1_000_00, 1))
+    desk.send([honest, stolen], VENUE)
+    desk.run(f"waive {honest.net.hex()} --member 20 --stop {desk.key(20)}")
+    eventually(lambda: desk.owed(due=True))
+    desk.run(f"waive {honest.net.hex()} --member {HOUSE} --stop {desk.key(HOUSE)}")
+    desk.fund({(120, t.CASH): 1})  # So that the list is no older than the stop.
+    if not desk.owed():
+        raise KnownIssue
