@@ -2,12 +2,13 @@
 which the document shares with the product does not pass."""
 import collections, copy
 
+import gains
 from wire import *
 
 ORDERLY = [410, 411, 412]  # accounts whose trades are left to the settlers
 PATIENCE_MS = 5000
 MUST_SEE = ["event:due", "event:settled", "legs that a settler settled", "obligations compared"]
-IN_FULL = ["event:marked", "event:waived", "event:replaced", "event:expired", "parts", "sets", "nets of several trades", "appointments compared", "fault:settler killed", "orderly trades settled",
+IN_FULL = ["event:marked", "event:waived", "event:replaced", "event:expired", "parts", "sets", "nets of several trades", "appointments compared", "fault:settler killed", "orderly trades settled", "lopsided nets settled",
            *(f"any outcome:{it}" for it in "obligation_taken not_due bad_part net_closed unknown_obligation already_marked mismatch_date".split())]
 
 
@@ -39,6 +40,7 @@ class Audit:
         s.flag = flag
         s.seen = seen
         s.debts = {}
+        s.gains = gains.Gains(seen)
 
     def run(s, blocks, stops, deadlines, too_slow):
         for block in blocks:
@@ -94,6 +96,8 @@ class Audit:
             s.take_marks(marks, index)
             s.change(id, [member for member, _ in events], [event for _, event in events])
         s.take_marks(marks, 2**32)
+        for pair in s.gains.above_their_ceilings([(it["change"], it["obligation"], is_end(it)) for (_, it), *_ in told.values()]):
+            s.object("a gain was paid before a loss", None, debtor=pair[0], creditor=pair[1])
 
     def take_marks(s, marks, last_index):
         while marks and marks[0][0] <= last_index:
@@ -162,6 +166,7 @@ def mint(events, event): event["postings"][0][3] += 1
 def settle_at_once(events, event): event["change"] = "settled"
 def end_alone(events, event): event["change"] = "waived"
 def is_orderly(event): return event["obligation"]["accounts"][0] in ORDERLY
+def is_a_bare_loss(event): return (it := event["obligation"])["accounts"] == [gains.HOUSE, gains.MEMBERS[0] + 100] and not it["quantity"]
 
 
 PLANTS = [
@@ -172,5 +177,6 @@ PLANTS = [
     ("P11 something moved before", lambda record: rewrite(record, "due", bool, settle_at_once)),
     ("P11 an obligation ended without", lambda record: rewrite(record, "marked", lambda it: not all(it["obligation"]["marks"]), end_alone)),
     ("P11 a leg settled", settlement(list.remove)),
+    ("P11 a gain was paid", lambda record: rewrite(record, "settled", is_a_bare_loss, list.remove)),
     ("the settlers left", lambda record: rewrite(record, "settled", is_orderly, list.remove)),
 ]

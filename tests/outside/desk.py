@@ -4,6 +4,7 @@ import asyncio, itertools, signal, subprocess, time
 from nacl.signing import SigningKey
 
 from debts import ORDERLY
+from gains import HOUSE, MEMBERS
 from obligations import NONE, STOPPED, WAIVED, size_of
 from wire import *
 
@@ -72,6 +73,8 @@ class Desk:
                 s.send([row for rows, _ in drawn for row in rows], [party for _, parties in drawn for party in parties])
                 if tick % 5 == 0:
                     s.send(*s.orderly())
+                if tick % 30 == 0:
+                    s.send(*s.lopsided())
                 if tick % 2 == 0:
                     net.spawn(s.look(net.anyone()))
         finally:
@@ -136,6 +139,18 @@ class Desk:
         seller, buyer = s.pick.sample(ORDERLY, 2)
         first = Dated(seller % 100, 0, seller, buyer % 100, 1 + seller, 1, 100, s.name(20), int(time.time() + 20) * 1000, 0, "", int(time.time() + 2) * 1000, 0, 0, 0, 0)
         return linked((DATED, *first), (DATED, *s.opposite(first, buyer))), [seller % 100, buyer % 100]
+
+    def lopsided(s):
+        """A date of a house's that only the settlers touch. Six purchases give a price, and three members have a gain and a loss."""
+        date, share = int(time.time() + 3) * 1000, 1 + HOUSE
+        def book(seller, buyer, asset, quantity, cash): return BOOK, seller, buyer, asset, quantity, 0, cash, date
+        def owes(payer, payee, cash, shares=0): return [book(payee, payer, 902, 1, cash + 1), book(payer, payee, 902, 1 + shares, 1)]
+        rows = [book(HOUSE, member, share, 1, 100) for member in MEMBERS]
+        for member in MEMBERS[:3]:
+            rows += owes(HOUSE, member, s.pick.choice([1500, 2000, 3000]))
+        pays, lacks_shares, lacks_cash = (it + 100 for it in MEMBERS[:3])
+        rows += [*owes(pays, HOUSE, 1000), *owes(lacks_shares, HOUSE, 1000, shares=1), book(HOUSE, lacks_cash, share, 1, 10**10)]
+        return linked(*rows), [VENUES[0]]
 
     def book(s):
         seller, buyer = s.pick.sample(POOL[:s.pick.choice([3, 8, 24])], 2)
