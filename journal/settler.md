@@ -1,6 +1,6 @@
 # The settler keeps nothing, and pays no gain before its loss
 
-The ledger checks each `settle`, so [the settler](../docs/clearing.md#the-settler) need not be right, only useful. It lists what is due once, follows the certified chain from there, and can be killed at any moment.
+The ledger checks each `settle`, so [the settler](../docs/clearing.md#the-settler) need not be right, only useful. It has validators agree once on what is due, follows the certified chain from there, and can be killed at any moment.
 
 **It rations, and then trims.** Over all due nets it first decides [which to leave out](#what-settles). Each envelope then takes what its legs can have alone, what each security can, and what takes several: it raises the legs to their
 rations, and cuts those that take from a position which is short. An envelope counts only on funds that are there whichever of the others come first, so hundreds can travel at once.
@@ -12,9 +12,10 @@ rations, and cuts those that take from a position which is short. An envelope co
 | Pay a net without a delivery only after that member's debts | One share defeats it: buy 1,000 and sell 1,001 |
 | Settle a member's nets all together or not at all | One missing share holds up all of that member's business |
 | Prices from a feed | The settler would need a file, and somebody to trust |
-| **The median price of one date's nets, and a balance of value for each pair of members** | Chosen. A net whose legs differ by over 10% at that price has a value, and a set may move value only towards who is owed on balance. The trimming treats that as one more position |
+| The median price of one date's nets, and a balance of value for each pair of members | That of 0.4.0. A net whose legs differ by over 10% at that price has a value, and a set may move value only towards who is owed on balance. A restart, a rival, a failed sale and a liar each broke it |
+| **The same prices from certified events, and a cover of gains that only shrinks** | [Chosen](bugs/le4-two-settlers-pay-twice.md) |
 
-Stopped and frozen nets count in that balance, although they are not sent. The median is of the house's counterparties, with one vote each. With fewer than five there is none, and only a net that goes all one way has a value.
+Stopped and frozen nets count, although they are not sent. The median is of the house's counterparties, with one vote each. With fewer than five there is none, and only a net that goes all one way has a value.
 At first each *pair* of members had a vote, which gave two members three of five: one each with the house, and one with each other.
 
 **One member can void every set that it is in,** by emptying its account for a block. After a refusal the settler looks in the chain for who moved first, and tries that member's obligations alone for a time that doubles.

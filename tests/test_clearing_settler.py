@@ -83,8 +83,9 @@ def relay_before(desk, validator, alter):
     """Commands then reach the validator through it. `alter` takes a path and a true answer."""
 
     def answer(path, body):
-        binary = dict.fromkeys(["accept", "content-type"], "application/octet-stream")
-        request = urllib.request.Request(desk.network.urls[validator] + path, body or None, binary)
+        form = "json" if path.startswith(("/v1/parties", "/v1/appointments")) else "octet-stream"
+        headers = dict.fromkeys(["accept", "content-type"], f"application/{form}")
+        request = urllib.request.Request(desk.network.urls[validator] + path, body or None, headers)
         try:
             with urllib.request.urlopen(request, timeout=PATIENCE) as true:
                 return 200, alter(path, true.read())
