@@ -56,8 +56,10 @@ impl From<ReadError> for Error {
 impl From<SignError> for Error {
     fn from(error: SignError) -> Self {
         match error {
-            SignError::Malformed(_) | SignError::InSeconds(_) => Self::invalid(error),
-            _ => Kind::Signer.because(error),
+            SignError::Malformed(_) | SignError::InSeconds(_) | SignError::ByHalf(_) => {
+                Self::invalid(error)
+            }
+            SignError::Signer(_) | SignError::BadSignature(_) => Kind::Signer.because(error),
         }
     }
 }

@@ -4,9 +4,12 @@ use std::{path::PathBuf, time::Duration};
 
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tallyrun_client::Client;
+use tallyrun_client::{Client, check_signable};
 use tallyrun_pkcs11::{Pin, TokenKey, Uri};
-use tallyrun_protocol::{Checkpoint, Height, PartyId, SecretKey, Signature, development};
+use tallyrun_protocol::{
+    Checkpoint, Content, Digest, Entry, Height, PartyId, PublicKey, SecretKey, Signature,
+    Timestamp, development,
+};
 use tokio::sync::Mutex;
 
 use crate::{
@@ -30,6 +33,14 @@ pub(crate) enum Request {
     },
     DescribeEnvelope {
         envelope: Hex,
+    },
+    /// For a host that signs by itself.
+    CheckSignable {
+        content: Hex,
+    },
+    /// For a host that gathers entries into envelopes.
+    Weigh {
+        entry: Hex,
     },
     DevelopmentSeed {
         party: PartyId,
@@ -135,6 +146,20 @@ impl Location {
     }
 }
 
+/// The most that the entry adds to an envelope. It fails unless the entry could be signed alone.
+fn weigh(entry: Entry) -> Result<Value, Error> {
+    let new_keys = entry.transaction.new_keys().len();
+    let weight = json!({ "work": entry.most_work(), "new_keys": new_keys });
+    check_signable(&Content {
+        network: Digest::ZERO,
+        expiry: Timestamp(0),
+        nonce: 0,
+        signers: vec![PublicKey([0; 32])],
+        entries: vec![entry],
+    })?;
+    Ok(weight)
+}
+
 impl Request {
     pub(crate) fn answer(self, bridge: &Bridge) -> Result<Value, Error> {
         let host = &bridge.host;
@@ -146,6 +171,8 @@ impl Request {
             Self::DescribeEnvelope { envelope } => {
                 return Ok(views::envelope(&envelope.envelope()?));
             }
+            Self::CheckSignable { content } => check_signable(&content.decode()?)?,
+            Self::Weigh { entry } => return weigh(entry.decode()?),
             Self::DevelopmentSeed { party } => {
                 return Ok(json!(hex::encode(development::party_key(party).seed())));
             }

@@ -20,7 +20,6 @@ mod instructions;
 mod iso;
 mod key;
 mod keys;
-mod linked;
 mod memory;
 mod network;
 mod notices;

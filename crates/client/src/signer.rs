@@ -1,9 +1,12 @@
 //! Signing with a key that this process does not hold.
 
-use futures::{FutureExt, future::BoxFuture};
-use tallyrun_protocol::{Digest, Malformed, PublicKey, SecretKey, Signature};
+use futures::{
+    FutureExt,
+    future::{BoxFuture, try_join_all},
+};
+use tallyrun_protocol::{Content, Digest, Envelope, Malformed, PublicKey, SecretKey, Signature};
 
-use crate::InSeconds;
+use crate::{ByHalf, InSeconds};
 
 /// Whatever can sign for a party: a [`SecretKey`], or a key in an HSM or a signing service.
 pub trait Signer: Send + Sync {
@@ -20,6 +23,8 @@ pub enum SignError {
     Malformed(#[from] Malformed),
     #[error(transparent)]
     InSeconds(#[from] InSeconds),
+    #[error(transparent)]
+    ByHalf(#[from] ByHalf),
     #[error("the signer failed: {0}")]
     Signer(Box<dyn std::error::Error + Send + Sync>),
     #[error("the signature that was made for {0} does not verify")]
@@ -34,6 +39,12 @@ impl Signer for SecretKey {
     fn sign(&self, digest: Digest) -> BoxFuture<'_, Result<Signature, SignError>> {
         async move { Ok(self.sign(&digest)) }.boxed()
     }
+}
+
+pub(crate) async fn sign(content: Content, signers: &[&dyn Signer]) -> Result<Envelope, SignError> {
+    let id = content.id();
+    let signatures = try_join_all(signers.iter().map(|&signer| checked(signer, id))).await?;
+    Ok(Envelope::new(content, signatures)?)
 }
 
 /// A device that is set to another key or scheme is found out here, and not by f+1 validators.

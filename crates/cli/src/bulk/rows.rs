@@ -3,7 +3,7 @@
 use std::{io::Read, path::Path};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use tallyrun_client::InSeconds;
+use tallyrun_client::{InSeconds, LinkedGroup};
 use tallyrun_protocol::{Entry, Envelope, Malformed};
 
 use super::{
@@ -13,7 +13,6 @@ use super::{
 };
 use crate::{
     assets::{self, Assets},
-    linked,
     premises::Written,
     table::{Cells, MAY_BE_CUT, Others, Table},
 };
@@ -38,7 +37,7 @@ pub(super) struct Reading<'a> {
 struct OpenGroup {
     rows: usize,
     work: usize,
-    rules: linked::Group,
+    rules: LinkedGroup,
 }
 
 impl Reading<'_> {
@@ -62,7 +61,7 @@ impl Reading<'_> {
             let mut group = std::mem::take(&mut open);
             let (entry, written) = self.entry(cells, rows as u64, &mut total)?;
             if self.is_new {
-                group.rules.add(&entry.transaction).context("linked")?;
+                group.rules.add(&entry.transaction);
             }
             group.rows += 1;
             group.work += entry.most_work() as usize;

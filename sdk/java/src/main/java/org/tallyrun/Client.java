@@ -59,7 +59,7 @@ public final class Client implements AutoCloseable {
    *
    * @param signers the first of them pays for the envelope out of its quota of bytes
    * @return fails with a {@link SignerException}, or with an {@link IllegalArgumentException} if
-   *     the entries make no sense
+   *     the entries make no sense, or have a linked group that could settle by half
    */
   public CompletableFuture<Envelope> sign(List<Entry> entries, Signer... signers) {
     ObjectNode arguments = Json.object("entries", entries);

@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
@@ -64,8 +65,18 @@ class OfflineTest {
     var all = vectors.withArrayProperty("envelopes").add(vectors.at("/clearing/envelope"));
     for (JsonNode vector : all) {
       Envelope envelope = Envelope.parse(HexFormat.of().parseHex(vector.get("bytes").asText()));
-      Envelope again = client.sign(envelope.entries(), key(0)).join();
-      assertEquals(entriesAsRustSeesThem(envelope), entriesAsRustSeesThem(again));
+      List<Entry> entries = new ArrayList<>(envelope.entries());
+      JsonNode expected = entriesAsRustSeesThem(envelope);
+      // The vectors link a sweep to an instruction, which no client signs.
+      for (int at = 0; at < entries.size(); at++) {
+        Entry it = entries.get(at);
+        if (it.linked() && it.transaction() instanceof Transaction.Sweep) {
+          entries.set(at, new Entry(it.transaction(), it.reference(), it.toReference(), false));
+          assertTrue(expected.get(at).get("linked").asBoolean());
+          ((ObjectNode) expected.get(at)).put("linked", false);
+        }
+      }
+      assertEquals(expected, entriesAsRustSeesThem(client.sign(entries, key(0)).join()));
       envelope.entries().forEach(entry -> kinds.add(entry.transaction().getClass()));
     }
     assertEquals(Set.of(Transaction.class.getPermittedSubclasses()), kinds);
@@ -83,6 +94,20 @@ class OfflineTest {
             .build();
     List<Entry> entries = List.of(instruction.withReference(""));
     assertEquals(entries, Envelope.parse(client.sign(entries, key(0)).join().bytes()).entries());
+  }
+
+  @Test
+  void aPaymentIsNotLinkedToAnInstructionThatMayStayPending() {
+    Instruction purchase =
+        Instruction.receive(new PartyId(0), new AccountId(100))
+            .trade(new PartyId(1), "T-1")
+            .security(new AssetId(1), Amount.of(1))
+            .cash(Amount.of(1))
+            .validUntil(Instant.now())
+            .build();
+    var group = List.of(payment(100, 1).get(0).linkedToNext(), purchase.withReference(""));
+    var refusal = failure(IllegalArgumentException.class, client.sign(group, key(0)));
+    assertTrue(refusal.getMessage().contains("by half"), refusal.getMessage());
   }
 
   @Test
