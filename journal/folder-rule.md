@@ -29,3 +29,8 @@ The options below were weighed by argument. Only the chosen ones were built.
 
 `tests/test_folder_at_random.py` plays twelve days of 25 runs, with corrections, resends, requests, copies, removals, freezes, matches, stops, missing keys, expiries and kills. It checks eight properties against the ledger and the signed envelopes.
 Release 0.4.0 fails it on its first seed. `tests/test_old_journals.py` has that release write the journals with which today's goes on.
+
+## What it costs
+
+`tests/iso_costs.py 30000`, one run each on four cores of a busy machine. Instructing the second side took 1.5 s before and after, with 178 MB in place of 135.
+Asking to cancel 3,000 matched trades took 2.1 s in place of 1.5, with each obligation read from two validators.
