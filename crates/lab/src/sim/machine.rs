@@ -151,7 +151,8 @@ impl Machine {
             config,
             nonce: dice.random(),
         };
-        let core = Replica::new(setup, self.disk.synced.recovered(), self.clock(ms));
+        let mut core = Replica::new(setup, self.disk.synced.recovered(), self.clock(ms));
+        core.recall(&self.disk.synced);
         let liar = self.part.liar(cast, core.status().epoch, dice);
         let committed = self.disk.synced.height();
         let snapshot = Height(committed.0.saturating_sub(dice.random_range(0..6)));
