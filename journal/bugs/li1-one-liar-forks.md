@@ -26,6 +26,9 @@ that QC. Either alone prevents the fork. Eight more premises held by convention 
 
 **Options for what is endorsed as committed.** Any checkpoint below the root was signed. The tree remembers only 1.6 s of blocks, and an execution that
 lagged by more would have certified nothing. So it keeps 4,096 ids, in 128 KiB. A list that grew to 32,768 failed the test of a validator's memory.
+At first the ids began anew at a start, so a validator endorsed nothing that it replayed. That delayed the first certificate, and changed the course of every seed with a restart.
+At 3bf398d4, seed 35 of `sim-mute-leaders` then missed the 5 s: a slow sync, two restarts' closed views around an epoch's end, and a mute leader added up, as in U24.
+A start now follows the hashes down through the stored blocks. That removes the delay, and the seeds take their old course; it does not mend U24.
 
 **Why no check saw it.** The model checker offered a validator only parents whose QC it had seen, which is the premise itself.
 The simulator's audit would have caught the vote, but 400 plain seeds take no block by a walk.
@@ -42,7 +45,6 @@ victim holds. With that, 1,000 seeds bring 863.
 | `one_liar_and_any_restarts_fork_nothing`, the model checker | with an abandoned commit |
 | `sim --rare-paths`; with `--epochs`; `sim --adversary` | at seeds 6, 0 and 5 |
 
-**Cost.** After a restart a validator endorses no height below its last committed one, so the first state certificate waits for its replay.
-No format or message changes.
+**Cost.** 128 KiB of memory, and reading the last uncertified blocks at a start. No format or message changes.
 
 **What is left.** The core takes its driver's word that a snapshot's seal is verified, as it does for a sync and for what executing a block came to.
