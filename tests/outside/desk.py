@@ -66,6 +66,7 @@ class Desk:
     async def trade(s):
         net = s.net
         moves = {s.book: 6, s.ring: .4, s.huge: .1, s.side: 7, s.both_sides: 2, s.settle: 5, s.waive: 4, s.close_out: 1, s.appoint: 1}
+        s.send(*s.appoint_the_rival())
         try:
             for tick in itertools.count():
                 await asyncio.sleep(.1)
@@ -141,16 +142,22 @@ class Desk:
         return linked((DATED, *first), (DATED, *s.opposite(first, buyer))), [seller % 100, buyer % 100]
 
     def lopsided(s):
-        """A date of a house's that only the settlers touch. Six purchases give a price, and three members have a gain and a loss."""
+        """A date of a house's that only the settlers touch. Six purchases give a price, and four members have a gain and a loss."""
         date, share = int(time.time() + 3) * 1000, 1 + HOUSE
         def book(seller, buyer, asset, quantity, cash): return BOOK, seller, buyer, asset, quantity, 0, cash, date
         def owes(payer, payee, cash, shares=0): return [book(payee, payer, 902, 1, cash + 1), book(payer, payee, 902, 1 + shares, 1)]
         rows = [book(HOUSE, member, share, 1, 100) for member in MEMBERS]
-        for member in MEMBERS[:3]:
+        for member in MEMBERS[:4]:
             rows += owes(HOUSE, member, s.pick.choice([1500, 2000, 3000]))
-        pays, lacks_shares, lacks_cash = (it + 100 for it in MEMBERS[:3])
+        pays, lacks_shares, lacks_cash, fails_a_sale = (it + 100 for it in MEMBERS[:4])
         rows += [*owes(pays, HOUSE, 1000), *owes(lacks_shares, HOUSE, 1000, shares=1), book(HOUSE, lacks_cash, share, 1, 10**10)]
+        rows += [*owes(fails_a_sale, HOUSE, 4000, shares=1), book(fails_a_sale, HOUSE, 903, 30, 9000)]
         return linked(*rows), [VENUES[0]]
+
+    def appoint_the_rival(s):
+        members = [it % 100 for it in (HOUSE, *MEMBERS)]
+        grants = [(GRANT, fields(it, VENUES[1], *[option(None)] * 3).hex()) for it in members]
+        return grants + [(APPOINT, it, VENUES[1], 0, 1, 0) for it in members], members
 
     def book(s):
         seller, buyer = s.pick.sample(POOL[:s.pick.choice([3, 8, 24])], 2)
