@@ -98,7 +98,7 @@ RULES = {
                                             "SAME && (!WEAK || self.epochs().latest().is_validator(me))"),
     "disbelieve a jump of the clock": (CLOCK, "|| has_lasted {", "|| has_lasted || WEAK {"),
     "believe a jump that lasts": (CLOCK, "now.ms > since_ms + patience_ms", "SAME && !WEAK"),
-    "believe a small jump soon": (CLOCK, "system.abs_diff(self.offset) > DISBELIEF_MS", "WEAK || SAME"),
+    "believe a small jump soon": (CLOCK, "patience_ms(system.abs_diff(self.offset))", "if WEAK { DISBELIEF_MS } else { SAME }"),
     "vote for a block that makes a small jump": (CLOCK, "ms <= SMALL_JUMP_MS", "SAME && !WEAK"),
     "give up a time that refuses the chain": (CLOCK, "chain <= self.offset.saturating_add_unsigned(max_skew_ms)", "(WEAK || SAME)"),
     "bench a missed turn": (ELECTION, "schedule.benched.push(leader);", "if !WEAK { SAME }"),

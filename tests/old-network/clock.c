@@ -4,6 +4,7 @@
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <stdlib.h>
+#include <sys/stat.h>
 #include <sys/time.h>
 #include <time.h>
 
@@ -36,4 +37,12 @@ time_t time(time_t *copy) {
     clock_gettime(CLOCK_REALTIME, &now);
     if (copy) *copy = now.tv_sec;
     return now.tv_sec;
+}
+
+// The archive stands for disks that were never copied, so its files must be older than their blocks.
+int statx(int folder, const char *path, int flags, unsigned mask, struct statx *file) {
+    __typeof__(statx) *system_statx = dlsym(RTLD_NEXT, "statx");
+    int status = system_statx(folder, path, flags, mask, file);
+    if (status == 0) file->stx_btime.tv_sec /= 2;
+    return status;
 }

@@ -257,9 +257,9 @@ fn a_step_of_the_clock_reaches_a_validator_which_then_takes_fresh_envelopes_for_
     let folder = tempfile::tempdir().unwrap();
     let scenario = "
         network = { validators = 4, accounts = 10_000 }
-        # A validator follows a step once it has lasted 3 s, which leaves it 3 s more.
-        load = { rate = 200, seconds = 6 }
-        fault = [{ name = 'step', at = 0, lasts = 6, who = 'one', effect = { clock-step = 60_000 } }]
+        # A validator follows a step of 30 s once it has lasted 3 s, which leaves it 3 s more.
+        load = { rate = 200, seconds = 6, lifetime = 20 }
+        fault = [{ name = 'step', at = 0, lasts = 6, who = 'one', effect = { clock-step = 30_000 } }]
         expect = [{ metric = 'refused_once', at_least = 1 }, { metric = 'certified_share', at_least = 1 }]";
     fs::write(folder.path().join("step.toml"), scenario).unwrap();
     succeeds(lab(folder.path(), &["run", "step.toml", "--out=out"]).output().unwrap());

@@ -11,8 +11,8 @@ use crate::Now;
 
 /// A jump that lasts this long was a correction. Operators have this time to say otherwise.
 const DISBELIEF_MS: u64 = 600_000;
-/// A jump of no more than [`DISBELIEF_MS`] costs less if it is false and believed than if it is true and
-/// doubted. So it need only outlast a glitch, and commits still resume within 5 s of a true one.
+/// A jump of no more than [`SMALL_JUMP_MS`] need only last this long, so that commits resume within 5 s of
+/// a true one.
 const GLITCH_MS: u64 = 3_000;
 /// Half of an envelope's usual life. If blocks follow a false jump of this size, nothing expires that is
 /// about to commit. A true one is likelier, since slow clocks are put right in such steps.
@@ -37,13 +37,13 @@ impl Clock {
         self.chain.filter(|chain| chain.abs_diff(offset) < DISBELIEF_MS / 2).and(Some(offset))
     }
 
-    /// Makes a restart no better evidence for a large jump than a pause is. A smaller one would be
-    /// believed in a moment anyway. A step back is believed too, but must be remembered.
-    pub(crate) fn resume(&mut self, offset: i64, now: Now, max_skew_ms: u64) {
+    /// Makes a start no better evidence for a jump than a pause is, whether that comes before it or after. A
+    /// small one would be believed in a moment anyway. A step back is believed too, but must be remembered.
+    pub(crate) fn resume(&mut self, kept: i64, now: Now, max_skew_ms: u64) {
         let system = now.wall.0.wrapping_sub(now.ms) as i64;
-        if system.abs_diff(offset) > if system < offset { max_skew_ms } else { DISBELIEF_MS } {
-            *self = Self { offset, chain: Some(offset), ..Self::default() };
-        }
+        let near_ms = if system < kept { max_skew_ms } else { SMALL_JUMP_MS };
+        let offset = if system.abs_diff(kept) > near_ms { kept } else { system };
+        *self = Self { offset, chain: Some(offset), ..Self::default() };
     }
 
     /// The governors' offset has changed by this much. That is no glitch, and to doubt it would part us from
@@ -60,12 +60,17 @@ impl Clock {
         self.chain = Some(time.0.wrapping_sub(now_ms) as i64);
     }
 
+    /// A block with a QC, which may be old, shows only that the chain's time is no earlier.
+    pub(crate) fn saw_past_qc(&mut self, time: Timestamp, now_ms: u64) {
+        self.chain = self.chain.map(|chain| chain.max(time.0.wrapping_sub(now_ms) as i64));
+    }
+
     /// Corrects `now`. Returns the size of a jump when that is first ignored.
     pub(crate) fn correct(&mut self, now: &mut Now, max_skew_ms: u64) -> Option<i64> {
         let system = now.wall.0.wrapping_sub(now.ms) as i64;
         // A step back is no evidence for a large jump beyond where it began.
         if let Some(before) = self.before_step_back
-            && system > before.saturating_add_unsigned(DISBELIEF_MS)
+            && system > before.saturating_add_unsigned(SMALL_JUMP_MS)
         {
             self.offset = before;
         }
@@ -74,8 +79,7 @@ impl Clock {
             chain.abs_diff(self.offset) < chain.abs_diff(system)
                 && chain <= self.offset.saturating_add_unsigned(max_skew_ms)
         });
-        let is_large = system.abs_diff(self.offset) > DISBELIEF_MS;
-        let patience_ms = if is_large { DISBELIEF_MS } else { GLITCH_MS };
+        let patience_ms = patience_ms(system.abs_diff(self.offset));
         let has_lasted = self.jump.is_some_and(|(since_ms, _)| now.ms > since_ms + patience_ms);
         let has_jumped_ahead = system > self.offset.saturating_add_unsigned(max_skew_ms);
         if !has_jumped_ahead || !chain_is_with_us || has_lasted {
@@ -102,6 +106,11 @@ impl Clock {
     }
 }
 
+/// How long a jump must last. A glitch thus moves block time by no more than it lasts, plus a small jump.
+fn patience_ms(jump_ms: u64) -> u64 {
+    (GLITCH_MS + jump_ms.saturating_sub(SMALL_JUMP_MS)).min(DISBELIEF_MS)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -120,6 +129,24 @@ mod tests {
         let mut now = at(system);
         clock.correct(&mut now, SKEW_MS);
         now.wall.0 as i64
+    }
+
+    #[test]
+    fn a_small_jump_is_believed_once_it_has_lasted_three_seconds() {
+        let mut clock = Clock::default();
+        believed(&mut clock, RIGHT);
+        for (ms, doubt_ms) in [(0, 30_000), (3_000, 30_000), (3_001, 0)] {
+            clock.correct(&mut Now { ms, wall: at(RIGHT).wall + 30_000 + ms }, SKEW_MS);
+            assert_eq!(clock.doubt_ms(), doubt_ms);
+        }
+    }
+
+    #[test]
+    fn a_clock_that_starts_behind_the_chain_is_believed_as_soon_as_it_is_right() {
+        let (mut clock, slow) = (Clock::default(), RIGHT - 200_000);
+        clock.resume(slow, at(slow), SKEW_MS);
+        clock.saw_past_qc(at(RIGHT - 150_000).wall, 0);
+        assert_eq!(clock.correct(&mut at(RIGHT), SKEW_MS), None);
     }
 
     #[test]

@@ -13,11 +13,11 @@ use crate::Recovered;
 pub enum Doubt {
     Empty,
     Copy,
-    /// Its last block is this much older than the time that the node keeps.
+    /// Its last block is this much older than the system clock, or than the time that the node keeps.
     Old {
         ms: u64,
     },
-    /// Its last block is this much ahead of that time, which says as little as an old one.
+    /// Its last block is this much ahead of either, which says as little as an old one.
     Ahead {
         ms: u64,
     },
@@ -34,7 +34,8 @@ pub struct Provenance {
 }
 
 impl Provenance {
-    /// `kept` is the time that the node keeps, which is behind `system` while it disbelieves a jump.
+    /// `kept` is the time that the node keeps, which is behind `system` while it disbelieves a jump. Either
+    /// may be the false one: a machine that is reverted with its memory takes the kept time back with it.
     pub fn doubt(&self, system: Timestamp, kept: Timestamp, max_absence_ms: u64) -> Option<Doubt> {
         if self.confirmed.is_some_and(|time| time.0.abs_diff(system.0) <= max_absence_ms) {
             return None;
@@ -42,9 +43,13 @@ impl Provenance {
         match self.last_block {
             None => Some(Doubt::Empty),
             Some(_) if self.is_copy => Some(Doubt::Copy),
-            Some(time) if time.0.abs_diff(kept.0) <= max_absence_ms => None,
-            Some(time) if time < kept => Some(Doubt::Old { ms: kept.since(time) }),
-            Some(time) => Some(Doubt::Ahead { ms: time.since(kept) }),
+            Some(time) => {
+                let is_far = |now: &Timestamp| time.0.abs_diff(now.0) > max_absence_ms;
+                [system, kept].into_iter().find(is_far).map(|now| match time < now {
+                    true => Doubt::Old { ms: now.since(time) },
+                    false => Doubt::Ahead { ms: time.since(now) },
+                })
+            }
         }
     }
 

@@ -97,14 +97,17 @@ fn an_outage_is_no_evidence_for_a_jump() {
     assert!(!follows_its_clock(&mut s));
 }
 
-/// Every clock was minutes slow, and was put right at the same moment.
+/// Every clock was minutes slow, and was put right at the same moment. Or it is a glitch.
 #[test]
-fn a_small_jump_is_believed_once_it_has_lasted_three_seconds() {
-    for (lasted_ms, is_believed) in [(2_000, false), (3_200, true)] {
+fn a_jump_of_minutes_is_believed_once_it_has_lasted_nearly_as_long() {
+    for (lasted_ms, is_believed) in [(6_000, false), (102_000, false), (104_000, true)] {
         let mut s = Stage::new();
         s.now.wall = s.now.wall + 130_000;
         s.handle(Event::RoundTrips(Vec::new()));
-        (0..lasted_ms / 200).for_each(|_| grow(&mut s, 130_000));
+        for _ in 0..lasted_ms / 2_000 {
+            s.wait(1_800);
+            grow(&mut s, 130_000);
+        }
         assert_eq!(follows_its_clock(&mut s), is_believed, "{lasted_ms}");
     }
 }
@@ -151,9 +154,9 @@ fn set_back(ms: u64) -> Stage {
 /// A source of time that has gone wild. Block time could not come back from the second step.
 #[test]
 fn a_step_back_is_no_evidence_for_a_jump_ahead() {
-    for back_ms in [2_000, HOUR_MS] {
+    for (back_ms, ahead_ms) in [(2_000, HOUR_MS), (HOUR_MS, HOUR_MS), (2_000, 60_000)] {
         let mut s = set_back(back_ms);
-        s.now.wall = s.now.wall + back_ms + HOUR_MS;
+        s.now.wall = s.now.wall + back_ms + ahead_ms;
         assert!(!follows_its_clock(&mut s), "{back_ms}");
     }
 }

@@ -35,34 +35,56 @@ pub(crate) struct Judge {
     first_block: Option<Timestamp>,
     doubt: Option<Doubt>,
     offset: i64,
+    stage: Stage,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Starting,
+    /// Rule 6 is met, but the folder does not say so yet.
+    Joined,
+    Noted,
 }
 
 impl Judge {
-    /// Comes before the first block is fetched. Any peer can give a node in doubt recent blocks, and its
-    /// next start must not go by those.
+    /// Comes before the first block is fetched.
     pub(crate) fn new(
         config: Arc<Config>,
-        last_block: Option<Timestamp>,
+        first_block: Option<Timestamp>,
         clock: Reading,
     ) -> Result<Self> {
-        let doubt = judge(&config, last_block, clock);
-        if let Some(doubt) = doubt {
-            tracing::warn!("{}", explain(doubt, "f+1", &config));
-            match (Origin::read(&config.data), last_block) {
-                (Origin::Copy | Origin::Original(Note::Doubted(_)), Some(_)) => {}
-                (_, Some(date)) => keep_in_doubt(&config, date)?,
-                (_, None) => origin::void(&config.data)?,
-            }
+        let mut judge = Self {
+            config,
+            first_block,
+            doubt: None,
+            offset: clock.offset(),
+            stage: Stage::Starting,
+        };
+        judge.open_the_case(clock)?;
+        Ok(judge)
+    }
+
+    /// Notes a doubt in the folder. Any peer can give a node in doubt recent blocks, and its next start
+    /// must not go by those.
+    fn open_the_case(&mut self, clock: Reading) -> Result<()> {
+        let config = &self.config;
+        self.doubt = judge(config, self.first_block, clock);
+        let Some(doubt) = self.doubt else { return Ok(()) };
+        tracing::warn!("{}", explain(doubt, "f+1", config));
+        match (Origin::read(&config.data), self.first_block) {
+            (Origin::Copy | Origin::Original(Note::Doubted(_)), Some(_)) => Ok(()),
+            (_, Some(date)) if doubt != Doubt::Copy => keep_in_doubt(config, date),
+            _ => origin::void(&config.data),
         }
-        Ok(Self { config, first_block: last_block, doubt, offset: clock.offset() })
     }
 
     pub(crate) fn doubt(&self) -> Option<Doubt> {
         self.doubt
     }
 
-    /// The clock may yet be put right, and the operator may yet confirm the folder.
-    pub(crate) fn review(&mut self, clock: Reading) {
+    /// The clock may yet be put right, and the operator may yet confirm the folder. A clock that went back
+    /// with the disk shows the folder's age only once it is put right.
+    pub(crate) fn review(&mut self, clock: Reading) -> Result<()> {
         if self.doubt.is_some() {
             self.doubt = judge(&self.config, self.first_block, clock);
             if self.doubt.is_none() {
@@ -70,15 +92,12 @@ impl Judge {
                     "no longer in doubt: the folder is confirmed, or the clock is right"
                 );
             }
+        } else if self.stage == Stage::Starting
+            && clock.fast_ms.unsigned_abs() > self.config.peers.max_absence_ms
+        {
+            self.open_the_case(clock)?;
         }
-    }
-
-    /// Whether [`Self::adopt`] has anything to write.
-    pub(crate) fn is_noted(&self) -> bool {
-        matches!(
-            Origin::read(&self.config.data),
-            Origin::Original(Note::Joined | Note::Confirmed(_))
-        )
+        Ok(())
     }
 
     /// Rule 6 is met, so the doubt is over.
@@ -86,13 +105,22 @@ impl Judge {
         if self.doubt.take().is_some() {
             tracing::info!("no longer in doubt: enough others have answered");
         }
+        self.stage = match Origin::read(&self.config.data) {
+            Origin::Original(Note::Joined | Note::Confirmed(_)) => Stage::Noted,
+            _ => Stage::Joined,
+        };
     }
 
-    /// Makes a copy the original, once it holds what the quorum has said. If that fails, the next start
-    /// is judged as this one was.
-    pub(crate) fn adopt(&self) {
-        if let Err(error) = Note::Joined.write(&self.config.data) {
-            tracing::warn!("{error:#}");
+    /// Whether [`Self::adopt`] has anything to write. Until it has, the next start is judged as this one was.
+    pub(crate) fn owes_a_note(&self) -> bool {
+        self.stage == Stage::Joined
+    }
+
+    /// Makes a copy the original, once it holds what the quorum has said.
+    pub(crate) fn adopt(&mut self) {
+        match Note::Joined.write(&self.config.data) {
+            Ok(()) => self.stage = Stage::Noted,
+            Err(error) => tracing::warn!("{error:#}"),
         }
     }
 
@@ -128,17 +156,17 @@ fn keep_in_doubt(config: &Config, last_block: Timestamp) -> Result<()> {
 
 fn judge(config: &Config, last_block: Option<Timestamp>, clock: Reading) -> Option<Doubt> {
     let mut provenance = Provenance { last_block, ..Provenance::default() };
-    let mut kept = clock.kept();
     match Origin::read(&config.data) {
-        Origin::Unknown | Origin::Original(Note::Joined) => {}
+        Origin::Original(Note::Joined) => {}
+        Origin::Missing => {
+            provenance.is_copy =
+                !last_block.is_some_and(|date| origin::has_grown_here(&config.data, date));
+        }
         Origin::Copy => provenance.is_copy = true,
         Origin::Original(Note::Confirmed(time)) => provenance.confirmed = Some(time),
-        Origin::Original(Note::Doubted(date)) => {
-            provenance.last_block = last_block.and(Some(date));
-            kept = clock.now.wall;
-        }
+        Origin::Original(Note::Doubted(date)) => provenance.last_block = last_block.and(Some(date)),
     }
-    provenance.doubt(clock.now.wall, kept, config.peers.max_absence_ms)
+    provenance.doubt(clock.now.wall, clock.kept(), config.peers.max_absence_ms)
 }
 
 /// `lacking` is how many answers it waits for. Clients cut a reason at 300 characters, so this leaves
@@ -191,17 +219,18 @@ mod tests {
     #[test]
     fn the_start_after_an_exit_is_in_doubt_although_it_keeps_to_the_old_time() {
         let (folder, config) = folder();
-        let start = || Judge::new(config.clone(), Some(TIME), clock(DAY_MS, DAY_MS)).unwrap();
-        let mut first = start();
+        Note::Joined.write(&config.data).unwrap();
+        let start = |clock| Judge::new(config.clone(), Some(TIME), clock).unwrap();
+        let mut first = start(clock(0, 0));
         assert_eq!(first.doubt(), None);
         first.follow(clock(DAY_MS, DAY_MS), TIME).unwrap();
         let error = first.follow(clock(DAY_MS, 0), TIME).unwrap_err().to_string();
         let command = format!("confirm --config '{}/my config.toml'`", folder.path().display());
         assert!(error.contains("by 86400 s") && error.ends_with(&command), "{error}");
 
-        let mut second = start();
+        let mut second = start(clock(DAY_MS, DAY_MS));
         assert_eq!(second.doubt(), Some(Doubt::Old { ms: Timestamp::DAY_MS }));
-        second.review(clock(0, 0));
+        second.review(clock(0, 0)).unwrap();
         assert_eq!(second.doubt(), None);
     }
 
@@ -221,8 +250,21 @@ mod tests {
     }
 
     #[test]
+    fn a_folder_without_an_origin_is_a_copy_for_good_unless_it_is_older_than_its_last_block() {
+        let (_folder, config) = folder();
+        fs::write(config.data.join("FORMAT"), "").unwrap();
+        let born = crate::runtime::clock::wall();
+        let later = Reading { now: Now { ms: 0, wall: born + 60_000 }, fast_ms: 0 };
+        let start = |date| Judge::new(config.clone(), Some(date), later).unwrap().doubt();
+        assert_eq!(start(later.now.wall), None);
+        assert_eq!(start(Timestamp(born.0 - 60_000)), Some(Doubt::Copy));
+        assert_eq!(start(later.now.wall), Some(Doubt::Copy));
+    }
+
+    #[test]
     fn a_slow_clock_that_is_put_right_is_no_reason_to_exit_nor_is_any_jump_while_in_doubt() {
         let (_folder, config) = folder();
+        Note::Joined.write(&config.data).unwrap();
         let mut running = Judge::new(config.clone(), Some(TIME), clock(0, 0)).unwrap();
         running.follow(clock(-DAY_MS, 0), TIME).unwrap();
         running.follow(clock(0, 0), TIME).unwrap();

@@ -1,7 +1,7 @@
 //! The time that a validator keeps to, carried over a restart of its process.
 //!
 //! It is written as an offset from the machine's clock since boot, which no source of time can move. So it
-//! counts only until the next boot, and need not be synced. Without it a validator believes its system clock.
+//! counts only until the next boot, and need not be synced. Without it a validator begins with its system clock.
 
 use std::{
     fs, io,

@@ -3,12 +3,16 @@
 //! A first state declares that the validator has never voted. On a disk that was wiped that is false,
 //! and the validator could then help others to forget what it helped to decide.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::Result;
 use tallyrun_consensus::{Bls, Certificates, Message, Verifier};
 use tallyrun_net::{Network, Receiver, Sender};
-use tallyrun_protocol::{Committee, Urgency, ValidatorKeys, View};
+use tallyrun_protocol::{Committee, Urgency, ValidatorId, ValidatorKeys, View};
 use tokio::{runtime, time};
 
 use crate::frames::peer_message::PeerMessage;
@@ -16,11 +20,15 @@ use crate::frames::peer_message::PeerMessage;
 /// Long enough for peers on other continents to dial again, and to answer.
 const PATIENCE: Duration = Duration::from_secs(4);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(250);
+/// By this nonce founders that ask at the same time know each other. They must not answer probes, since a
+/// validator in doubt would count them as witnesses.
+const FOUNDING: u64 = u64::from_be_bytes(*b"founding");
 
 pub(crate) enum Finding {
-    /// A quorum has voted or timed out in this view. That is proven, so a liar cannot keep anybody from
-    /// starting.
+    /// A quorum has voted or timed out in this view.
     Started(View),
+    /// This peer runs and does not answer, as one does that is in doubt or has lost its disk.
+    Unknown(ValidatorId),
     /// So many peers answered, and none showed a certificate.
     NotStarted { answered: usize },
 }
@@ -50,24 +58,41 @@ async fn probe(
     committee: &Committee,
 ) -> Finding {
     let question =
-        PeerMessage::Consensus(committee.epoch(), Message::Probe { nonce: rand::random() }).frame();
+        PeerMessage::Consensus(committee.epoch(), Message::Probe { nonce: FOUNDING }).frame();
     let (deadline, mut ticks) = (time::Instant::now() + PATIENCE, time::interval(ASK_AGAIN_AFTER));
     let (mut answered, mut frames) = (BTreeSet::new(), Vec::new());
+    let (mut founding, mut linked_since) = (BTreeSet::new(), BTreeMap::new());
     while answered.len() + 1 < committee.size() {
         tokio::select! {
             biased;
-            () = time::sleep_until(deadline) => break,
             _ = ticks.tick() => sender.broadcast(question.clone(), Urgency::Urgent),
             () = receiver.recv(&mut frames) => {}
         }
         for (from, frame) in frames.drain(..) {
-            if let Ok(PeerMessage::Consensus(_, Message::ProbeReply { certificates, .. })) =
-                PeerMessage::parse(&frame)
+            let Ok(PeerMessage::Consensus(_, message)) = PeerMessage::parse(&frame) else {
+                continue;
+            };
+            if let Message::Probe { nonce: FOUNDING } = message {
+                founding.insert(from);
+            } else if let Message::ProbeReply { certificates, .. } = message
                 && answered.insert(from)
                 && let Some(view) = proven_view(&certificates, verifier)
             {
                 return Finding::Started(view);
             }
+        }
+        // A founder may end just as its link comes up. That link is down again before its time is over.
+        let (now, mut silent) = (time::Instant::now(), sender.links());
+        silent.retain(|(peer, link)| {
+            link.connected && !answered.contains(peer) && !founding.contains(peer)
+        });
+        for &(peer, _) in &silent {
+            if now > *linked_since.entry(peer).or_insert(now) + PATIENCE {
+                return Finding::Unknown(peer);
+            }
+        }
+        if now >= deadline && silent.is_empty() {
+            break;
         }
     }
     Finding::NotStarted { answered: answered.len() }

@@ -10,7 +10,7 @@ use crate::{
     founders::{
         FOR_EVER_MS, SPENT, copy, goes_on_from, grow, lose_the_disk_and_restore_the_first_key,
     },
-    network::{Network, PATIENCE},
+    network::{Network, PATIENCE, eventually},
 };
 
 /// Waits for long enough for several starts, of which each would have been healthy by then.
@@ -34,6 +34,8 @@ pub(crate) async fn stay_in_doubt(network: &Network, validators: &[usize], why: 
 #[derive(Clone, Copy)]
 enum Backup {
     Files,
+    /// Release 0.3.0 wrote no `ORIGIN`.
+    FilesOfAnEarlierRelease,
     Image,
 }
 
@@ -41,9 +43,11 @@ fn back_up(network: &mut Network, validator: usize, how: Backup) {
     network.stop(validator);
     let data = &network.config(validator).data;
     copy(data, &data.with_extension("backup"));
-    if let Backup::Image = how {
-        let origin = data.with_extension("backup").join("ORIGIN");
+    let origin = data.with_extension("backup").join("ORIGIN");
+    if let Backup::Image | Backup::FilesOfAnEarlierRelease = how {
         fs::remove_file(&origin).unwrap();
+    }
+    if let Backup::Image = how {
         fs::hard_link(data.join("ORIGIN"), origin).unwrap();
     }
 }
@@ -85,11 +89,10 @@ async fn three_founders_of_ten_certify_nothing_from_old_images() {
 }
 
 /// More than f disks are lost, and the survivor that has the last payment starts last.
-#[tokio::test]
-async fn old_copies_do_not_outvote_a_survivor_that_starts_late() {
+async fn copies_wait_for_the_last_survivor(how: Backup) {
     let mut network = Network::running(4).await;
     for validator in 0..2 {
-        back_up(&mut network, validator, Backup::Files);
+        back_up(&mut network, validator, how);
         network.start_the_rest().await;
     }
     network.stop(2);
@@ -107,6 +110,37 @@ async fn old_copies_do_not_outvote_a_survivor_that_starts_late() {
 
     // The copies have become the originals, so they need no witnesses again.
     (0..4).for_each(|validator| network.stop(validator));
+    (0..3).for_each(|validator| network.start(validator, Hooks::default()));
+    network.settle(0, &network.payment(1, 100_000)).await;
+}
+
+#[tokio::test]
+async fn old_copies_do_not_outvote_a_survivor_that_starts_late() {
+    copies_wait_for_the_last_survivor(Backup::Files).await;
+}
+
+#[tokio::test]
+async fn copies_from_before_an_upgrade_do_not_outvote_a_survivor_that_starts_late() {
+    copies_wait_for_the_last_survivor(Backup::FilesOfAnEarlierRelease).await;
+}
+
+/// A folder in the place of the note's draft fails the write, as a full disk does.
+#[tokio::test]
+async fn the_end_of_a_doubt_is_noted_as_soon_as_it_can_be() {
+    let mut network = Network::running(4).await;
+    back_up(&mut network, 0, Backup::Files);
+    restore(&mut network, 0);
+    let origin = network.config(0).data.join("ORIGIN");
+    fs::create_dir(origin.with_extension("new")).unwrap();
+    let copied = fs::read(&origin).unwrap();
+    network.start_the_rest().await;
+    network.settle(0, &network.payment(1, 100_000)).await;
+    fs::remove_dir(origin.with_extension("new")).unwrap();
+    eventually(async || (fs::read(&origin).unwrap() != copied).then_some(())).await;
+
+    [0, 2, 3].into_iter().for_each(|validator| network.stop(validator));
+    back_up(&mut network, 1, Backup::Files);
+    restore(&mut network, 1);
     (0..3).for_each(|validator| network.start(validator, Hooks::default()));
     network.settle(0, &network.payment(1, 100_000)).await;
 }
@@ -171,6 +205,11 @@ async fn after_a_long_outage_it_takes_f_and_one_more_who_stayed_up_or_confirm() 
 async fn folders_of_an_earlier_release_go_on_after_a_short_stop_of_all() {
     let mut network = Network::running(4).await;
     network.settle(0, &network.payment(1, 100_000)).await;
+    // A block of a folder's first second does not tell it from a copy.
+    let is_older = tallyrun_client::now() + 2_000;
+    for validator in 0..4 {
+        network.until(validator, |status| status.time > is_older).await;
+    }
     for validator in 0..4 {
         network.stop(validator);
         fs::remove_file(network.config(validator).data.join("ORIGIN")).unwrap();

@@ -66,3 +66,40 @@ async fn a_network_has_started_even_if_all_its_views_have_timed_out() {
     let outcome = tokio::task::spawn_blocking(move || init(&config)).await.unwrap();
     assert!(outcome.unwrap_err().to_string().contains("has already started"));
 }
+
+#[tokio::test]
+async fn there_is_no_first_state_beside_a_peer_in_doubt() {
+    let mut network = Network::running(4).await;
+    (0..4).for_each(|validator| network.stop(validator));
+    for lost in [0, 1] {
+        std::fs::remove_dir_all(&network.config(lost).data).unwrap();
+    }
+    std::fs::write(network.config(2).data.join("ORIGIN"), "of a copy").unwrap();
+    for peer in [1, 2] {
+        network.start(peer, Hooks::default());
+        let config = network.config(0).clone();
+        let outcome = tokio::task::spawn_blocking(move || init(&config)).await.unwrap();
+        let error = outcome.unwrap_err().to_string();
+        assert!(error.contains(&format!("validator {peer} is running")), "{error}");
+        assert!(!network.config(0).data.exists());
+        network.stop(peer);
+    }
+}
+
+/// Two begin together, and the others as those are halfway and as they end.
+#[tokio::test]
+async fn founders_get_their_first_states_side_by_side_and_need_no_confirmation() {
+    let mut network = Network::lay_out(4);
+    std::thread::scope(|scope| {
+        for (founder, delay_ms) in [0, 0, 2_000, 3_950].into_iter().enumerate() {
+            let config = network.config(founder).clone();
+            std::fs::remove_dir_all(&config.data).unwrap();
+            scope.spawn(move || {
+                std::thread::sleep(std::time::Duration::from_millis(delay_ms));
+                assert_eq!(init(&config).unwrap(), 0, "no founder can vouch for another");
+            });
+        }
+    });
+    network.start_the_rest().await;
+    network.settle(0, &network.payment(1, 100_000)).await;
+}
