@@ -16,7 +16,7 @@ use std::{
 use anyhow::{Context, Error, Result, bail, ensure};
 use clap::builder::NonEmptyStringValueParser;
 use serde_json::json;
-use tallyrun_export::{Database, Debt, Holder};
+use tallyrun_export::{DatabaseUrl, Debt, Holder};
 use tallyrun_protocol::{AccountId, AssetId, Digest, Instruction, Timestamp};
 
 use self::twins::Dividend;
@@ -67,7 +67,7 @@ pub(crate) struct Args {
     out: PathBuf,
     /// The export's database. One member's part gives that member's accounts and claims
     #[arg(long, env = "TALLYRUN_POSTGRES", hide_env_values = true, value_name = "URL")]
-    postgres: String,
+    postgres: DatabaseUrl,
     #[command(flatten)]
     connection: Connection,
 }
@@ -137,7 +137,7 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<Exit> {
     let payer = session.account(args.from).await?.state.account;
     let payer = payer.with_context(|| format!("there is no account {}", args.from))?.member;
     let record_time = args.at.end();
-    let database: Database = args.postgres.parse()?;
+    let database = args.postgres.database()?;
     let export = database.read(&session.client, None, session.timeout).await?;
     let register = export.register(held.asset, record_time).await?;
     let rate = args

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::Subcommand;
 use serde_json::json;
-use tallyrun_export::Database;
+use tallyrun_export::DatabaseUrl;
 use tallyrun_iso20022::outgoing::{Outbox, Period, Source};
 use tallyrun_protocol::{AccountId, Height, Timestamp};
 
@@ -54,7 +54,7 @@ pub(crate) struct Target {
     member: Party,
     /// The database that `tallyrun export` keeps
     #[arg(long, env = "TALLYRUN_POSTGRES", hide_env_values = true, value_name = "URL")]
-    postgres: String,
+    postgres: DatabaseUrl,
     /// The folder to write to
     #[arg(long, value_name = "FOLDER")]
     out: PathBuf,
@@ -72,7 +72,7 @@ pub(crate) async fn run(command: Command, output: Output) -> Result<Exit> {
         Ok((assets.party(target.member)?, names::read(target.names.as_deref(), assets)?))
     };
     let (_, (member, names)) = Assets::naming(&session, resolve).await?;
-    let database: Database = target.postgres.parse()?;
+    let database = target.postgres.database()?;
     // First, since the wait for another writer would leave this one's reading behind it.
     let outbox = Outbox::open(&target.out)?;
     let export = database.read(&session.client, Some(member), session.timeout).await?;

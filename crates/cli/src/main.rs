@@ -33,6 +33,7 @@ mod query;
 mod registry;
 mod report;
 mod review;
+mod secrets;
 mod send;
 mod session;
 mod settler;
@@ -112,7 +113,10 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let Cli { json, command } = Cli::parse();
+    let Cli { json, command } = match Cli::try_parse() {
+        Ok(parsed) => parsed,
+        Err(error) => return explain_usage(&error),
+    };
     let output = Output { json };
     let tells_a_fate = command.tells_a_fate();
     let mut exit = run(command, output).unwrap_or_else(|error| {
@@ -130,6 +134,17 @@ fn main() -> ExitCode {
         }
     }
     ExitCode::from(exit as u8)
+}
+
+/// Also prints the help or the version, if that was asked for.
+fn explain_usage(error: &clap::Error) -> ExitCode {
+    let text = error.render().to_string();
+    let shown = secrets::hide(&text);
+    if shown == text {
+        error.exit();
+    }
+    output::note(shown.trim_end());
+    ExitCode::from(error.exit_code() as u8)
 }
 
 impl Command {

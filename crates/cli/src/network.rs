@@ -6,7 +6,8 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
+use tallyrun_client::Url;
 use tallyrun_node::genesis_file;
 use tallyrun_protocol::{Digest, Genesis};
 
@@ -31,11 +32,16 @@ pub(crate) struct Network {
 pub(crate) struct Listing {
     pub name: String,
     /// A URL, for clients.
-    pub api: String,
+    #[serde(serialize_with = "without_password")]
+    pub api: Url,
     /// `host:port`, for the other validators.
     pub peer: String,
     #[serde(flatten)]
     pub process: Option<Process>,
+}
+
+fn without_password<S: Serializer>(url: &Url, to: S) -> Result<S::Ok, S::Error> {
+    to.collect_str(url)
 }
 
 /// A validator of a development network, on this machine.

@@ -12,7 +12,7 @@ use std::{
 use serde::Serialize;
 use tallyrun_protocol::{CheckpointProof, printable};
 
-use crate::problems::Problems;
+use crate::{problems::Problems, secrets};
 
 /// A longer cell sticks out of its column, rather than widening every row.
 const MAX_COLUMN_WIDTH: usize = 128;
@@ -47,9 +47,9 @@ impl Output {
     }
 
     pub(crate) fn error(self, error: &anyhow::Error) {
-        let problems =
-            Vec::from_iter(Problems::within(error).iter().map(|problem| format!("{problem:#}")));
-        let error = format!("{error:#}");
+        let show = |error: &anyhow::Error| secrets::hide(&format!("{error:#}"));
+        let problems = Vec::from_iter(Problems::within(error).iter().map(show));
+        let error = show(error);
         if !self.json {
             problems
                 .iter()

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use tallyrun_client::now;
+use tallyrun_client::{Url, now};
 use tallyrun_protocol::Pass;
 
 use crate::{
@@ -25,7 +25,7 @@ pub(crate) struct Args {
     key: KeyArg,
     /// The validator to submit to, as network.json has it
     #[arg(long)]
-    url: Option<String>,
+    url: Option<Url>,
     /// How long the pass lasts; at most a day
     #[arg(long, default_value = "8h", value_parser = humantime::parse_duration, value_name = "TIME")]
     lifetime: Duration,
@@ -39,7 +39,9 @@ pub(crate) fn run(Args { key, url, lifetime, network }: Args, output: Output) ->
     let signer = key.open()?;
     let key = signer.public();
     let expiry = now() + lifetime.as_millis() as u64;
-    let url = Pass::hash_of(&url.unwrap_or_default());
+    let url =
+        url.map(|url| url.public().context("--url must be such as https://alder.example:8640"));
+    let url = Pass::hash_of(&url.transpose()?.unwrap_or_default());
     let signature = signer.sign_now(&Pass::claim(network.read()?.0.network, key, expiry, url))?;
     let pass = Pass { key, expiry, url, signature };
     output.print(&json!({ "pass": pass.to_string(), "expiry": pass.expiry }), pass);

@@ -178,7 +178,8 @@ async fn status(session: &Session, output: Output) -> Exit {
     let (mut rows, mut validators) = (vec![header.map(String::from)], Vec::new());
     for (id, seat) in committee.record().occupied() {
         let listing = listings.get(id.index());
-        let (name, api) = listing.map_or((&*seat.name, "-"), |listed| (&listed.name, &listed.api));
+        let name = listing.map_or(&seat.name, |listed| &listed.name);
+        let api = listing.map_or("-".into(), |listed| listed.api.to_string());
         let answer = match answers.get(id.index()) {
             Some(answer) => answer.as_ref().map_err(ToString::to_string),
             None => Err("it is not in network.json; add it there".into()),
@@ -186,7 +187,7 @@ async fn status(session: &Session, output: Output) -> Exit {
         let (status, error) = (answer.as_ref().ok(), answer.as_ref().err());
         validators.push(json!({ "name": name, "api": api, "status": status, "error": error }));
         let role = if committee.is_validator(id) { "" } else { " (observer)" };
-        let (name, api, none) = (format!("{name}{role}"), api.to_owned(), || "-".to_owned());
+        let (name, none) = (format!("{name}{role}"), || "-".to_owned());
         rows.push(match answer {
             Ok(status) => [
                 name,

@@ -52,6 +52,7 @@ mod seconds;
 mod signable;
 mod signer;
 mod submit;
+mod url;
 mod verifier;
 mod watcher;
 
@@ -73,4 +74,5 @@ pub use signable::check_signable;
 pub use signer::{SignError, Signer};
 pub use submit::Verdict;
 pub use tallyrun_protocol as protocol;
+pub use url::Url;
 pub use verifier::Verifier;

@@ -27,7 +27,23 @@ const SETTINGS: &str = "
     SET LOCAL work_mem = '64MB';
     SET LOCAL jit = off";
 
-/// Where the database is: a `postgresql://` URL, or `key=value` pairs.
+/// A `postgresql://` URL, or `key=value` pairs, as it was given. It cannot be printed, since it may hold a password.
+#[derive(Clone)]
+pub struct DatabaseUrl(String);
+
+impl From<String> for DatabaseUrl {
+    fn from(text: String) -> Self {
+        Self(text)
+    }
+}
+
+impl DatabaseUrl {
+    pub fn database(&self) -> Result<Database, Error> {
+        self.0.parse()
+    }
+}
+
+/// Where the database is, and how to reach it.
 pub struct Database {
     config: Config,
     protection: Protection,
@@ -40,7 +56,18 @@ impl FromStr for Database {
         let mut url = url.to_owned();
         let mode = options::take(&mut url, "sslmode");
         let authorities = options::take(&mut url, "sslrootcert");
-        let mut config: Config = url.parse().map_err(Error::Url)?;
+        let mut config: Config = url.parse().map_err(|error| malformed(&error))?;
+        // Errors repeat these, and so does the server's log.
+        let names = [
+            config.get_user(),
+            config.get_dbname(),
+            config.get_options(),
+            mode.as_deref(),
+            authorities.as_deref(),
+        ];
+        if names.into_iter().flatten().any(has_swallowed_a_password) {
+            return Err(Error::Url("has a password within another of its parts".into()));
+        }
         let protection = protection::decide(&mut config, mode, authorities)?;
         if config.get_tcp_user_timeout().is_none() {
             config.tcp_user_timeout(UNCONFIRMED_TIMEOUT);
@@ -49,6 +76,19 @@ impl FromStr for Database {
         config.keepalives_idle(NETWORK_TIMEOUT).keepalives_interval(NETWORK_TIMEOUT);
         Ok(Self { config, protection })
     }
+}
+
+fn malformed(error: &tokio_postgres::Error) -> Error {
+    // Only this reason of the driver's quotes nothing but the name of an option that it knows.
+    let reason = error.source().map(ToString::to_string);
+    Error::Url(match reason.filter(|reason| reason.starts_with("invalid value for option")) {
+        Some(reason) => format!("has an {reason}"),
+        None => "is malformed, or has an unknown option".into(),
+    })
+}
+
+fn has_swallowed_a_password(name: &str) -> bool {
+    name.to_lowercase().contains("password=") || name.contains("://")
 }
 
 impl Database {

@@ -105,7 +105,7 @@ impl FromStr for Uri {
             let (name, value) =
                 attribute.split_once('=').ok_or(UriError("an attribute has no `=`"))?;
             // As part of a label or a path it would be shown in errors.
-            if value.contains("pin-value=") {
+            if value.rsplit_once('=').is_some_and(|(name, _)| name.to_lowercase().contains("pin")) {
                 return Err(UriError(
                     "attributes are separated by `;` before the `?`, and by `&` after it",
                 ));

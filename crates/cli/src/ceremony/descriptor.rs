@@ -66,7 +66,7 @@ impl Descriptor {
     }
 
     pub(crate) fn listing(self) -> Listing {
-        Listing { name: self.validator.name, api: self.api, peer: self.peer, process: None }
+        Listing { name: self.validator.name, api: self.api.into(), peer: self.peer, process: None }
     }
 
     fn digest(&self) -> Digest {
@@ -88,6 +88,10 @@ impl Descriptor {
         ensure!(is_plain(&validator.name, ""), "a name has only letters, digits and `._-`");
         let has_port = peer.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
         ensure!(is_plain(peer, ":[]") && has_port, "the peer address must be HOST:PORT");
+        ensure!(
+            !api.contains('@'),
+            "a descriptor is public, so its URL must have no password; members add theirs to network.json"
+        );
         let scheme = |uri: Uri| uri.scheme_str().map(str::to_owned);
         ensure!(
             matches!(api.parse().ok().and_then(scheme).as_deref(), Some("http" | "https")),

@@ -12,6 +12,7 @@ use tokio::{
 };
 
 use super::{AnyError, Socket, host::Host, http1, route::basic_credentials};
+use crate::Url;
 
 /// The proxy has its own name server to wait for.
 const TUNNEL_TIMEOUT: Duration = Duration::from_secs(15);
@@ -23,14 +24,14 @@ pub(super) struct Proxy {
 }
 
 impl Proxy {
-    pub(super) fn parse(url: &str) -> Option<Self> {
-        let uri: Uri = url.parse().ok()?;
+    pub(super) fn parse(url: &Url) -> Option<Self> {
+        let uri = url.parse()?;
         let is_plain = uri.scheme_str().is_none_or(|scheme| scheme == "http");
         let direct = env::var("no_proxy").or(env::var("NO_PROXY")).unwrap_or_default();
         is_plain.then_some(Self {
             host: Host::new(uri.host()?, uri.port_u16().unwrap_or(80)),
             credentials: basic_credentials(&uri),
-            exceptions: Matcher::builder().all(url).no(direct).build_strict().ok()?,
+            exceptions: Matcher::builder().all(url.reveal()).no(direct).build_strict().ok()?,
         })
     }
 

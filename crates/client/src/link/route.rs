@@ -14,7 +14,7 @@ use super::{
     proxy::Proxy,
     tls,
 };
-use crate::{Config, ConfigError};
+use crate::{Config, ConfigError, Url};
 
 pub(super) struct Route {
     /// The URL, without a password or a last slash.
@@ -45,10 +45,11 @@ impl Route {
         let secure = config.urls.iter().any(|url| url.starts_with("https:"));
         let tls = secure.then(|| tls::connector(config)).transpose();
         let tls = tls.map_err(|error| ConfigError::Authorities(error.to_string()))?;
-        let proxy = config.proxy.as_deref().map(|url| Proxy::parse(url).ok_or(ConfigError::Proxy));
+        let proxy =
+            config.proxy.clone().map(|url| Proxy::parse(&url.into()).ok_or(ConfigError::Proxy));
         let proxy = proxy.transpose()?.map(Arc::new);
-        let route = |validator, url: &str| {
-            let uri: Uri = url.parse().ok()?;
+        let route = |validator, url: Url| {
+            let uri = url.parse()?;
             let scheme = uri.scheme_str()?;
             let (tls, usual_port) = match scheme {
                 "http" => (None, 80),
@@ -64,11 +65,10 @@ impl Route {
                 }
                 _ => Way::Direct,
             };
-            let authority = uri.authority()?.as_str().rsplit('@').next()?;
             let path = uri.path().trim_end_matches('/');
             let name = host.trim_end_matches('.').to_ascii_lowercase();
             Some(Self {
-                base: format!("{scheme}://{authority}{path}"),
+                base: url.public()?,
                 address: format!("{name}:{port}{path}"),
                 credentials: basic_credentials(&uri),
                 host: Host::new(host, port),
@@ -78,7 +78,7 @@ impl Route {
         };
         (config.urls.iter().enumerate())
             .map(|(validator, url)| {
-                route(validator, url).ok_or_else(|| ConfigError::Url(url.clone()))
+                route(validator, url.clone().into()).ok_or(ConfigError::Url(validator))
             })
             .collect()
     }

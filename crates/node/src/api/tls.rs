@@ -5,12 +5,15 @@ use std::{sync::Arc, time::Duration};
 use anyhow::{Result, anyhow};
 use rustls::{
     ServerConfig,
-    pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+    pki_types::{
+        CertificateDer, PrivateKeyDer,
+        pem::{self, PemObject},
+    },
 };
 use tokio_rustls::TlsAcceptor;
 use x509_cert::{Certificate, der::Decode};
 
-use crate::setup::config::Tls;
+use crate::setup::{config::Tls, key_path::KeyPath};
 
 #[derive(Clone)]
 pub(crate) struct Certified {
@@ -20,15 +23,22 @@ pub(crate) struct Certified {
 }
 
 pub(crate) fn read(Tls { certificate, key }: &Tls) -> Result<Certified> {
-    let (certificate_name, key_name) = (certificate.display(), key.display());
+    let (certificate_name, key_name) = (certificate.display(), KeyPath(key));
     let chain = CertificateDer::pem_file_iter(certificate).and_then(Iterator::collect);
     let chain: Vec<_> = chain.map_err(|error| {
         anyhow!("cannot read the certificate {certificate_name} ({error}): check `api.tls`")
     })?;
     let parsed = chain.iter().filter_map(|bytes| Certificate::from_der(bytes).ok());
     let expiry = parsed.map(|one| one.tbs_certificate.validity.not_after.to_unix_duration()).min();
-    let key = PrivateKeyDer::from_pem_file(key)
-        .map_err(|error| anyhow!("cannot read the key {key_name} ({error}): check `api.tls`"))?;
+    let key = PrivateKeyDer::from_pem_file(key).map_err(|error| {
+        // The parser's own message could quote the secret.
+        let reason = if let pem::Error::Io(error) = error {
+            error.to_string()
+        } else {
+            "no key in PEM".into()
+        };
+        anyhow!("cannot read the key {key_name} ({reason}): check `api.tls`")
+    })?;
     #[expect(deprecated, reason = "ring is not post-quantum, but needs only a C compiler")]
     let provider = Arc::new(rustls::crypto::ring::default_provider());
     let mut config = ServerConfig::builder_with_provider(provider)

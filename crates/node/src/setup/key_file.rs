@@ -11,7 +11,7 @@ use anyhow::{Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
 use tallyrun_protocol::{Genesis, PartyId, SecretKey, ValidatorId, ValidatorKeys, development};
 
-use crate::setup::config::parse_toml;
+use crate::setup::{config::parse_toml, key_path::KeyPath};
 
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -48,7 +48,7 @@ impl KeyFile {
     }
 
     pub fn read(path: &Path) -> Result<Self> {
-        let name = path.display();
+        let name = KeyPath(path);
         let unreadable = |error| {
             anyhow!("cannot read the key {name}: {error}; check the path, and who may read it")
         };
@@ -91,7 +91,7 @@ impl KeyFile {
             File::open(std::path::absolute(path)?.with_file_name(""))?.sync_all()
         })
         .map_err(|error| {
-            anyhow!("cannot create the key {}: {error}; choose another path", path.display())
+            anyhow!("cannot create the key {}: {error}; choose another path", KeyPath(path))
         })
     }
 

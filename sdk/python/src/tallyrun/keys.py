@@ -69,6 +69,11 @@ class SecretKey:
         try:
             fields = tomllib.loads(file.read_text())
             key, purpose = cls(bytes.fromhex(fields["seed"])), fields["purpose"]
+        except OSError as error:
+            # A slip can put the key itself, or a PIN, in the place of its path.
+            del error.filename
+            error.strerror = f"cannot read the key file: {error.strerror}"
+            raise
         except (ValueError, KeyError, TypeError):
             # The parser's own message could quote the secret.
             raise MalformedError(f"{file} is not a key file") from None

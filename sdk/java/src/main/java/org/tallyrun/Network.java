@@ -3,6 +3,7 @@ package org.tallyrun;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.URI;
+import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -39,12 +40,22 @@ public final class Network {
     List<URI> validators = new ArrayList<>();
     listing
         .required("validators")
-        .forEach(it -> validators.add(URI.create(it.path("api").asText())));
+        .forEach(it -> validators.add(url(it.path("api").asText(), validators.size())));
     Network network = of(file.resolveSibling(listing.required("genesis").asText()), validators);
     if (!network.id.equals(listing.required("network").asText())) {
       throw new IOException("the genesis is not the one that " + file + " describes");
     }
     return network;
+  }
+
+  private static URI url(String text, int place) {
+    try {
+      return new URI(text);
+    } catch (URISyntaxException flaw) {
+      // Its message repeats the URL, which may hold a password.
+      throw new IllegalArgumentException(
+          "entry " + place + " of the list is not a validator's URL: " + flaw.getReason());
+    }
   }
 
   /**

@@ -6,6 +6,7 @@ import static java.nio.file.attribute.PosixFilePermission.OWNER_WRITE;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
@@ -49,6 +50,10 @@ public final class SecretKey implements Signer {
    * @throws IOException also if it is not a party's key, or if others have access to it
    */
   public static SecretKey read(Path file) throws IOException {
+    if (!Files.exists(file)) {
+      // A slip can put the key itself, or a PIN, in the place of its path.
+      throw new NoSuchFileException(null, null, "the key file is missing or out of reach");
+    }
     String text = Files.readString(file);
     Matcher seed = SEED.matcher(text);
     if (!seed.find() || !OF_A_PARTY.matcher(text).find()) {
