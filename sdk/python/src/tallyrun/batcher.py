@@ -7,18 +7,18 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Self
 
-from ._codec import encode
-from ._seconds import refuse_seconds
+from ._signable import Weight, weigh
 from .client import DEFAULT_TIMEOUT, Client
-from .envelope import Entry, Envelope
+from .envelope import MAX_BYTES, MAX_SIGNERS, Entry, Envelope
 from .errors import TallyrunError
 from .keys import Signer
 from .proofs import Certified, Outcome
-from .transactions import Settle, Transaction
+from .transactions import Transaction
 from .verdicts import Unknown, Verdict
 
-# That many of the longest entries still fit in an envelope with the most signers.
 _MAX_ENTRIES = 1_200
+# What an envelope has for entries beside the most signers, each with a key and a signature.
+_MAX_WORK = MAX_BYTES - 100 * MAX_SIGNERS
 
 
 @dataclass(frozen=True)
@@ -60,6 +60,7 @@ class Batcher:
         self._timeout = timeout
         self._save = save
         self._gathered: list[tuple[Entry, asyncio.Future[Batched]]] = []
+        self._weight = Weight()
         self._timer: asyncio.TimerHandle | None = None
         self._sending: set[asyncio.Task[None]] = set()
 
@@ -74,17 +75,11 @@ class Batcher:
     def add(self, transaction: Transaction, reference: str = "") -> asyncio.Future[Batched]:
         """Raises ``MalformedError`` at once, so that one bad transaction spoils no envelope."""
         entry = Entry(reference, False, transaction)
-        encode(entry)
-        entry.check()
-        refuse_seconds(transaction)
-        # One of these can take as much work as a whole envelope of others.
-        is_alone = isinstance(transaction, Settle)
-        if is_alone:
-            self.flush()
+        self._make_room(weigh(entry))
         loop = asyncio.get_running_loop()
         future: asyncio.Future[Batched] = loop.create_future()
         self._gathered.append((entry, future))
-        if is_alone or len(self._gathered) == _MAX_ENTRIES:
+        if len(self._gathered) == _MAX_ENTRIES:
             self.flush()
         elif self._timer is None:
             self._timer = loop.call_later(self._linger, self.flush)
@@ -95,6 +90,7 @@ class Batcher:
         if self._timer:
             self._timer.cancel()
         gathered, self._gathered, self._timer = self._gathered, [], None
+        self._weight = Weight()
         if gathered:
             task = asyncio.create_task(self._send(gathered))
             self._sending.add(task)
@@ -102,6 +98,15 @@ class Batcher:
             # A task that is cancelled may not even have begun.
             unsent = TallyrunError("the batcher was cancelled, so the envelope was not sent")
             task.add_done_callback(lambda _: _fail(gathered, unsent))
+
+    def _make_room(self, weight: Weight) -> None:
+        work = self._weight.work + weight.work
+        new_keys = self._weight.new_keys + weight.new_keys
+        if work <= _MAX_WORK and len(self._keys) + new_keys <= MAX_SIGNERS:
+            self._weight = Weight(work, new_keys)
+        else:
+            self.flush()
+            self._weight = weight
 
     async def _send(self, gathered: list[tuple[Entry, asyncio.Future[Batched]]]) -> None:
         try:

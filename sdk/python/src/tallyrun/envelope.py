@@ -36,7 +36,7 @@ class Entry:
     reference: str
     """The member's own, in up to 35 characters. The ledger only carries it."""
     linked: bool
-    """Ties this entry to the next, so that both settle or neither does."""
+    """Ties this entry to the next, so that a failure of either undoes both."""
     transaction: Transaction
     to_reference: str | None = None
     """Where two members share an entry, as in a trade, the reference of the side of ``to``."""
@@ -86,7 +86,14 @@ class Content:
     @cached_property
     def body(self) -> bytes:
         """The hash of all after the expiry. It shows a validator which expiry the id covers."""
-        return _body(encode(self), self.expiry)
+        return _body(bytes(self), self.expiry)
+
+    def __bytes__(self) -> bytes:
+        return self._bytes
+
+    @cached_property
+    def _bytes(self) -> bytes:
+        return encode(self)
 
 
 @dataclass(frozen=True)
@@ -119,6 +126,10 @@ class Envelope(Canonical):
         keys: Sequence[Signer],
     ) -> Self:
         content = Content(network, expiry, nonce, tuple(key.public for key in keys), tuple(entries))
+        return cls._signed(content, keys)
+
+    @classmethod
+    def _signed(cls, content: Content, keys: Sequence[Signer]) -> Self:
         envelope = cls(content, tuple(checked_signature(key, content.id) for key in keys))
         if len(bytes(envelope)) > MAX_BYTES:
             raise MalformedError(f"an envelope may have at most {MAX_BYTES} bytes")
