@@ -102,14 +102,14 @@ fn read(shared: &Shared, params: Params) -> Result<Vec<CertifiedBlock>, Problem>
     let (mut blocks, mut size) = (Vec::new(), 0);
     for height in heights.take(params.limit.min(MAX_LIMIT) as usize).map(Height) {
         let index = if height == params.height { params.index } else { 0 };
-        let block = match history::certified_block(shared, height, index) {
+        let (block, waste) = match history::certified_block(shared, height, index) {
             // The page ends where a gap in history begins, or a block has no proof yet.
             Err(Problem { code: Code::Pruned | Code::CatchingUp, .. }) if !blocks.is_empty() => {
                 break;
             }
             block => block?,
         };
-        size += block.size();
+        size += block.size() + waste.size();
         blocks.push(block);
         if size >= PAGE_SIZE {
             break;

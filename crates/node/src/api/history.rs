@@ -1,18 +1,22 @@
 //! Finds for clients what the validator has executed, in memory if it can and else in the store.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tallyrun_protocol::{
-    BlockResults, CertifiedBlock, Checkpoint, CheckpointProof, Digest, Envelope, EnvelopeResult,
-    Height, Timestamp,
+    BlockResults, CertifiedBlock, Checkpoint, CheckpointProof, Digest, EnvelopeResult, Height,
+    Timestamp,
     api::{Code, Problem},
 };
 use tallyrun_store as store;
 use tokio::time::sleep;
 
 use crate::{
-    api::{extract::Caller, shared::Shared},
+    api::{
+        copies::{self, Waste},
+        extract::Caller,
+        shared::Shared,
+    },
     certification::{ExecutedBlock, Place, Progress},
     clients::problem::{RETRY_MS, internal, refuse, retry},
 };
@@ -213,31 +217,16 @@ pub(crate) fn certified_block(
     shared: &Shared,
     height: Height,
     index: u32,
-) -> Result<CertifiedBlock, Problem> {
+) -> Result<(CertifiedBlock, Waste), Problem> {
     let (proof, BlockResults { envelopes: results, notices }) = proven(shared, height)?;
     let committed = shared.history.committed(height).map_err(unreadable)?;
     let protocol = shared.epochs.lock().at(height).record().protocol;
-    let mut ordered = HashMap::<Digest, Envelope>::with_capacity(results.len());
-    for envelope in committed
-        .ok_or_else(|| lacks(shared, height))?
-        .batches
-        .iter()
-        .flat_map(|batch| batch.open(protocol))
-    {
-        // Of several copies with one id, the first that is well signed was executed.
-        if ordered.get(&envelope.id()).is_none_or(|it| *it != envelope && !it.is_well_signed()) {
-            ordered.insert(envelope.id(), envelope);
-        }
-    }
+    let batches = committed.ok_or_else(|| lacks(shared, height))?.batches;
     let end = |result: &EnvelopeResult| result.first_index as usize + result.outcomes.len();
     let wanted = results.iter().filter(|result| end(result) > index as usize);
-    let envelopes: Option<_> = wanted.map(|result| ordered.remove(&result.envelope)).collect();
-    Ok(CertifiedBlock {
-        envelopes: envelopes.ok_or_else(|| lacks(shared, height))?,
-        results,
-        notices,
-        proof,
-    })
+    let (envelopes, waste) = copies::select(&batches, protocol, wanted.map(|it| it.envelope))
+        .ok_or_else(|| lacks(shared, height))?;
+    Ok((CertifiedBlock { envelopes, results, notices, proof }, waste))
 }
 
 /// The lowest height from which blocks and results are held without a gap.
