@@ -95,7 +95,9 @@ impl Metrics {
     pub(crate) fn unpaid(&self, batches: &[Batch], paid: &[u64]) {
         for run in batches.chunk_by(|one, next| one.lane == next.lane) {
             let ValidatorId(lane) = run[0].lane;
-            let work = run.iter().map(|it| it.work()).sum::<u64>() - paid[usize::from(lane)];
+            let stated: u64 = run.iter().map(|it| it.work()).sum();
+            // The first copy of a paid envelope counts in full, even in a batch that understates its work.
+            let work = stated.saturating_sub(paid[usize::from(lane)]);
             if work == 0 {
                 continue;
             }
@@ -146,5 +148,28 @@ impl Metrics {
         ] {
             page.register(name, help, counter.clone());
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyrun_protocol::{BatchBody, Epoch, Signature, Tip};
+
+    use super::*;
+
+    #[test]
+    fn a_lane_that_understates_paid_work_does_not_lower_its_unpaid_work() {
+        let batches = [Batch::new(BatchBody {
+            epoch: Epoch(0),
+            lane: ValidatorId(0),
+            parent: Tip::START,
+            envelopes: vec![vec![0; 1_000].into()],
+            surcharge: 0,
+            signature: Signature([0; 64]),
+        })];
+        let (metrics, stated) = (Metrics::default(), batches[0].work());
+        metrics.unpaid(&batches, &[0]);
+        metrics.unpaid(&batches, &[stated + 500]);
+        assert_eq!(metrics.unpaid_work.get_or_create(&[("lane", 0)]).get(), stated);
     }
 }
