@@ -53,17 +53,19 @@ impl Culprits {
         })
     }
 
-    /// Returns for how long, unless it is cut off already, or `faulty` others are. One more would be
-    /// honest, so the fault would be our own. No cut outlasts the memory of the last offence.
+    /// Returns for how long, unless it is cut off already, or is a validator and `faulty` others are.
+    /// One more would be honest, so the fault would be our own. No cut outlasts the memory of the last offence.
     pub(crate) fn cut_off(
         &mut self,
         peer: ValidatorId,
         faulty: usize,
+        is_validator: impl Fn(ValidatorId) -> bool,
         now: Instant,
     ) -> Option<Duration> {
-        let already = self.0.values().filter(|culprit| now < culprit.cut_until).count();
+        let cut = self.0.iter().filter(|(_, culprit)| now < culprit.cut_until);
+        let already = cut.filter(|&(&id, _)| is_validator(id)).count();
         let culprit = self.0.get_mut(&peer)?;
-        if now < culprit.cut_until || already >= faulty {
+        if now < culprit.cut_until || is_validator(peer) && already >= faulty {
             return None;
         }
         let length = culprit.next_cut.min(culprit.remembered_until - now);
@@ -108,8 +110,15 @@ mod tests {
         let (mut culprits, mut now) = (Culprits::default(), Instant::now());
         for seconds in [1, 8, 64, 512, 600, 1] {
             culprits.convict(LIAR, now);
-            assert_eq!(culprits.cut_off(LIAR, 1, now), Some(Duration::from_secs(seconds)));
-            assert_eq!(culprits.cut_off(LIAR, 1, now), None, "what was on its way adds nothing");
+            assert_eq!(
+                culprits.cut_off(LIAR, 1, |_| true, now),
+                Some(Duration::from_secs(seconds))
+            );
+            assert_eq!(
+                culprits.cut_off(LIAR, 1, |_| true, now),
+                None,
+                "what was on its way adds nothing"
+            );
             now = culprits.cut_until(LIAR, now).unwrap();
         }
     }
@@ -118,7 +127,7 @@ mod tests {
     fn no_more_are_cut_off_than_can_be_faulty() {
         let (mut culprits, now) = (Culprits::default(), Instant::now());
         assert!((0..10).all(|peer| culprits.convict(ValidatorId(peer), now)));
-        let cuts = (0..10).filter_map(|peer| culprits.cut_off(ValidatorId(peer), 3, now));
+        let cuts = (0..10).filter_map(|peer| culprits.cut_off(ValidatorId(peer), 3, |_| true, now));
         assert_eq!(cuts.count(), 3);
     }
 }

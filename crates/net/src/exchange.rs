@@ -11,7 +11,7 @@ use tallyrun_protocol::{SecretKey, Urgency, ValidatorId};
 use tokio::sync::Notify;
 
 use crate::budget::{Budget, Payer};
-use crate::config::{Config, Roster};
+use crate::config::Config;
 use crate::handles::Tamper;
 use crate::outbox::{ENTRY_BYTES, Outbox};
 use crate::status::{Backlog, LinkStatus, common};
@@ -35,10 +35,16 @@ pub(crate) struct Peer {
     pub black_holed: bool,
     pub tamper: Option<Tamper>,
     pub vacant: bool,
+    /// Whether the seat is an observer's, or vacant.
+    has_no_vote: bool,
     inbox_bytes: usize,
 }
 
 impl Peer {
+    pub(crate) fn is_validator(&self) -> bool {
+        !self.has_no_vote
+    }
+
     pub(crate) fn inbox_is_full(&self) -> bool {
         self.inbox_bytes >= INBOX_BYTES_PER_PEER
     }
@@ -76,12 +82,19 @@ impl Exchange {
     }
 
     /// Seats are only ever added.
-    pub(crate) fn seat(&mut self, roster: &Roster) {
-        let seats = self.peers.len().max(roster.len());
+    pub(crate) fn seat(&mut self, config: &Config) {
+        let seats = self.peers.len().max(config.validators.len());
         self.peers.resize_with(seats, Peer::default);
         self.turns.resize(seats, None);
-        self.peers.iter_mut().zip(roster).for_each(|(peer, seat)| peer.vacant = seat.is_none());
-        self.budget.lock().validators = roster.iter().flatten().count();
+        for (id, seat) in (0..).map(ValidatorId).zip(&config.validators) {
+            let peer = self.peer(id);
+            peer.vacant = seat.is_none();
+            peer.has_no_vote = peer.vacant || config.observers.contains(&id);
+        }
+        let ids = (0..seats as u16).map(ValidatorId);
+        let mut budget = self.budget.lock();
+        budget.non_voters = ids.filter(|id| self.peers[id.index()].has_no_vote).collect();
+        budget.validators = seats - budget.non_voters.len();
     }
 
     pub(crate) fn peer(&mut self, id: ValidatorId) -> &mut Peer {
@@ -129,13 +142,15 @@ impl Exchange {
 
     /// How many of the validators may be faulty.
     pub(crate) fn faulty(&self) -> usize {
-        self.peers.iter().filter(|peer| !peer.vacant).count().saturating_sub(1) / 3
+        self.peers.iter().filter(|peer| peer.is_validator()).count().saturating_sub(1) / 3
+    }
+
+    pub(crate) fn linked_validators(&self) -> impl Iterator<Item = &Peer> {
+        self.peers.iter().filter(|peer| peer.is_validator() && peer.status.connected)
     }
 
     pub(crate) fn measure_backlog(&mut self, is_slowed: bool, is_bursting: bool) {
-        let up = Vec::from_iter(
-            self.peers.iter().map(|peer| &peer.status).filter(|link| link.connected),
-        );
+        let up = Vec::from_iter(self.linked_validators().map(|peer| &peer.status));
         let wait = common(&up, self.faulty(), |link| link.wait.as_secs_f64());
         let rate = common(&up, self.faulty(), |link| -(link.bytes_per_second as f64));
         self.backlog = Backlog {

@@ -54,7 +54,7 @@ impl Sender {
     /// closed if the key at either end has changed, and all others stay up.
     pub fn update(&self, config: Config, key: SecretKey) {
         let mut exchange = self.shared.exchange.lock();
-        exchange.seat(&config.validators);
+        exchange.seat(&config);
         exchange.update = Some((config, key));
         drop(exchange);
         self.shared.wake_hub.notify_one();

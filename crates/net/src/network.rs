@@ -74,7 +74,7 @@ impl Network {
             wake_hub: Notify::new(),
             wake_receiver: Notify::new(),
         });
-        shared.exchange.lock().seat(&config.validators);
+        shared.exchange.lock().seat(&config);
         let endpoint = Endpoint::new(&config, me, key, rand::random(), Instant::now());
 
         let mut tasks = JoinSet::new();

@@ -42,6 +42,7 @@ pub(crate) fn plan<const N: usize>() -> ([Network; N], Config) {
     let config = Config {
         network: Digest([7; 32]),
         validators: validators.map(Some).collect(),
+        observers: [].into(),
         max_frame_bytes: MAX_FRAME_BYTES,
         delays: Delays::default(),
         tuning: Tuning::default(),

@@ -146,9 +146,12 @@ impl Identity {
                 }
             }
         });
+        let observers = (0..).map(ValidatorId).zip(&epoch.seats);
+        let observers = observers.filter(|(_, seat)| seat.status != SeatStatus::Voting);
         Ok(tallyrun_net::Config {
             network: self.genesis.network(),
             validators: roster.collect(),
+            observers: observers.map(|(id, _)| id).collect(),
             max_frame_bytes: Message::max_bytes(epoch.seats.len()),
             delays: Delays {
                 profile: development.delays,

@@ -11,7 +11,7 @@
 use std::time::{Duration, Instant};
 
 use tallyrun_net::{Budget, Payer};
-use tallyrun_protocol::{Urgency, ValidatorId};
+use tallyrun_protocol::{Committee, Urgency, ValidatorId};
 
 /// The small part, which is about all the batches of 40,000 transactions a second.
 const SMALL_BYTES_PER_SECOND: f64 = (2 << 20) as f64;
@@ -35,8 +35,10 @@ impl Rationing {
 
     /// What most validators ask for, as after a restart of all, is no flood. So it is sent live, unless the
     /// line has no room for it.
-    pub(crate) fn follow(&mut self, validators: usize, now: Instant) {
-        self.accounts.validators = if self.is_narrow(now) { 0 } else { validators };
+    pub(crate) fn follow(&mut self, committee: &Committee, now: Instant) {
+        self.accounts.validators = if self.is_narrow(now) { 0 } else { committee.size() };
+        let seats = (0..committee.seats() as u16).map(ValidatorId);
+        self.accounts.non_voters = seats.filter(|&id| !committee.is_validator(id)).collect();
     }
 
     fn is_narrow(&self, now: Instant) -> bool {
@@ -73,6 +75,8 @@ impl Rationing {
 
 #[cfg(test)]
 mod tests {
+    use tallyrun_protocol::{Timestamp, development};
+
     use super::*;
 
     const FRAME_BYTES: usize = 16 << 10;
@@ -110,7 +114,8 @@ mod tests {
     #[test]
     fn when_all_peers_lack_a_block_at_once_their_next_answers_are_still_live() {
         let (now, mut rationing) = (Instant::now(), Rationing::new());
-        rationing.follow(100, now);
+        rationing
+            .follow(&Committee::new(&development::genesis(100, 0, Timestamp(0))).unwrap(), now);
         for now in [now, now + Duration::from_millis(100)] {
             for peer in (1..100).map(ValidatorId) {
                 assert_eq!(rationing.grant(peer, Urgency::Prompt, 150_000, now), Urgency::Prompt);

@@ -22,6 +22,7 @@ impl Seat {
         let keys = layout.genesis.validators.iter().map(|validator| validator.identity_key);
         let seats = (0..).zip(keys.zip(config.peers.addresses));
         let links = tallyrun_net::Config {
+            observers: [].into(),
             max_frame_bytes: tallyrun_net::MAX_FRAME_BYTES,
             network: layout.genesis.network(),
             validators: seats

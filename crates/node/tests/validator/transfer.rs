@@ -170,6 +170,7 @@ impl Source {
         let offer = file.seal().unwrap().clone();
         let keys = genesis.validators.iter().map(|validator| validator.identity_key);
         let links = tallyrun_net::Config {
+            observers: [].into(),
             max_frame_bytes: tallyrun_net::MAX_FRAME_BYTES,
             network: genesis.network(),
             validators: keys.zip(config.peers.addresses).map(Some).collect(),

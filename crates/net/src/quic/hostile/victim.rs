@@ -42,6 +42,7 @@ impl Victim {
         let config = Config {
             network: Digest::ZERO,
             validators: [VICTIM, ATTACKER].map(|id| Some((key(id).public(), String::new()))).into(),
+            observers: [].into(),
             max_frame_bytes: 64 << 10,
             delays: Delays::default(),
             tuning: Tuning::default(),
