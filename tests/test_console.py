@@ -49,7 +49,7 @@ def test_a_trade_appears_and_can_be_looked_up(network, page):
     expect(look_up(page, "account", 201)).to_contain_text("999,476.95 USD")
     expect(look_up(page, "block", height)).to_contain_text("2 transactions in 1 envelope")
     expect(look_up(page, "account", 10**9)).to_contain_text("no such account")
-    expect(look_up(page, "account", "<b>")).to_contain_text("Cannot parse")
+    expect(look_up(page, "account", "<b>")).to_contain_text("is a whole number")
     expect(look_up(page, "envelope", envelope.id.hex())).to_contain_text(trade)
     expect_diagnosis(page, "Healthy", "good")
 

@@ -1,6 +1,7 @@
 // Requests to the validator that served this page.
 
 const TIMEOUT_MS = 4000;
+const LONGEST_PASS = 1000;
 export const WAIT = "timeout_ms=2000";
 
 export class Refusal extends Error {
@@ -11,8 +12,9 @@ export class Refusal extends Error {
   }
 }
 
-export function usePass(pass) {
-  sessionStorage.setItem("pass", pass);
+/** What no header can carry would fail every request. It is kept as a pass that is merely wrong. */
+export function usePass(pasted) {
+  sessionStorage.setItem("pass", pasted.trim().slice(0, LONGEST_PASS).replaceAll(/[^ -~]/g, "?"));
 }
 
 async function request(path) {
@@ -21,8 +23,12 @@ async function request(path) {
     headers: pass ? { Authorization: `Bearer ${pass}` } : {},
     signal: AbortSignal.timeout(TIMEOUT_MS),
   });
-  if (!response.ok) throw new Refusal(await response.json());
-  return response.text();
+  if (response.ok) return response.text();
+  const problem = await response.json();
+  if (pass && problem.code === "forbidden") {
+    problem.message = `the pass was refused (${problem.message}). Paste a valid one, without quotes`;
+  }
+  throw new Refusal(problem);
 }
 
 /** Amounts come as strings, because a number would round them. */

@@ -22,6 +22,8 @@ export async function learnAssets(needed) {
 
 export const symbol = (asset) => assets[asset]?.symbol ?? `of asset ${asset}`;
 
+export const symbols = () => assets.map((asset) => asset.symbol);
+
 export function amount(units, asset) {
   const decimals = assets[asset]?.decimals ?? 0;
   const scale = 10n ** BigInt(decimals);

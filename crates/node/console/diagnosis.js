@@ -35,6 +35,8 @@ export function diagnose({ status, validators: seats, metrics, stalledS }) {
   const [failed, passedOver] = [at("bad"), at("warning").filter(({ skipped }) => skipped)];
   const [up, quorum] = [validators.length - failed.length, quorumOf(validators.length)];
   const connected = validators.filter((validator) => validator.connected).length;
+  const behind = validators.filter((validator) => validator.catching_up);
+  const isStalled = stalledS > STALL_S;
 
   if (health.reason?.startsWith("this validator's chain differs")) {
     return bad(
@@ -65,9 +67,15 @@ export function diagnose({ status, validators: seats, metrics, stalledS }) {
       `${size(metrics.get("disk_free_bytes"))} left. Submissions are refused until there is room.`,
     );
   }
-  if (stalledS > STALL_S) {
+  // A stall that waits for those who are catching up is named below, with its age.
+  if (up < quorum && !(isStalled && behind.length > 0)) {
+    return bad(
+      "No quorum",
+      `${troubles(failed)}. ${up} of ${validators.length} are up, and it takes ${quorum} to commit.`,
+    );
+  }
+  if (isStalled) {
     const leader = nameOf(validators, status.leaders[0]) ?? "its leader";
-    const behind = validators.filter((validator) => validator.catching_up);
     // A validator that is behind has stalled alone, and then the leader is not to blame.
     let cause = `This validator says: ${health.reason}.`;
     if (health.healthy) cause = `View ${status.view} is waiting for ${leader}.`;
@@ -91,12 +99,8 @@ export function diagnose({ status, validators: seats, metrics, stalledS }) {
     return { level: "warning", title: "Not ready", detail: health.reason };
   }
   if (failed.length > 0) {
-    const states = new Set(failed.map((validator) => judge(validator).state));
     const spare = up > quorum ? `${up - quorum} more may fail.` : "One more failure stops it.";
-    return bad(
-      `${names(failed)} ${[...states].join(" or ")}`,
-      `The network carries on with other leaders. ${spare}`,
-    );
+    return bad(troubles(failed), `The network carries on with other leaders. ${spare}`);
   }
   if (Math.max(own, chain) > metrics.get("max_lag_work_bytes") / 2) {
     return { level: "warning", title: "Falling behind", detail: `${waiting}.` };
@@ -108,6 +112,11 @@ export function diagnose({ status, validators: seats, metrics, stalledS }) {
     title: "Healthy",
     detail: `Committing and certifying, with ${plural(up, "validator")} active.${resting}`,
   };
+}
+
+function troubles(failed) {
+  const states = new Set(failed.map((validator) => judge(validator).state));
+  return `${names(failed)} ${[...states].join(" or ")}`;
 }
 
 function names(validators) {

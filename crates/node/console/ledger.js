@@ -1,15 +1,32 @@
 // The latest transactions, and lookup of an account, a block, an envelope or a member.
 
 import { WAIT, checkpointOf, get } from "./api.js";
-import { amount, assetsOf, learnAssets, symbol } from "./assets.js";
-import { $, capitalize, count, date, html, plural, sentence, show, table, words } from "./page.js";
+import { amount, assetsOf, learnAssets } from "./assets.js";
+import { MOST_ITEMS, areComplete, findMember, listsOf, pauseMsAfter } from "./lists.js";
+import { $, capitalize, count, date, html, plural, sentence, show, table } from "./page.js";
+import { describe, describeObligation, describePostings, endOf, link, outcomeOf, verdict } from "./wording.js";
 
 const LATEST_ROWS = 8;
+const SHORT_ID = 8;
+const REMEMBERED_ENVELOPES = 10_000;
+/** The pause of a card that never changes. */
+const FINAL = Infinity;
+
+/** A validator finds an envelope only by its whole id. */
+const shownEnvelopes = new Set();
+
+export const isEnvelopeId = (text) => /^[0-9a-f]{64}$/i.test(text);
+
+function envelopeLink(id) {
+  shownEnvelopes.add(id);
+  if (shownEnvelopes.size > REMEMBERED_ENVELOPES) shownEnvelopes.delete(shownEnvelopes.values().next().value);
+  return link("envelope", id, html("code", {}, id.slice(0, SHORT_ID)));
+}
 
 export async function showLatest() {
   try {
     const latest = (await get("v1/latest")).slice(0, LATEST_ROWS);
-    const none = html("p", { class: "quiet" }, "None yet.");
+    const none = html("p", { class: "quiet" }, "None since this validator started.");
     show($("#latest"), latest.length > 0 ? await transactions(latest) : none);
     $("#pass").hidden = true;
   } catch (error) {
@@ -18,31 +35,66 @@ export async function showLatest() {
   }
 }
 
-/** Shows what the address names after its `#`, so that a lookup can be linked to. */
-export async function showLookup() {
-  const asked = location.hash;
-  const [, kind, id] = asked.match(/^#(account|block|envelope|member)\/(.+)$/) ?? [];
+/** What the address names after its `#`, so that a lookup can be linked to. */
+let lookup;
+
+export function showLookup() {
+  const [, kind, text] = location.hash.match(/^#(account|block|envelope|member)\/(.+)$/) ?? [];
   $("#found").hidden = !kind;
-  if (!kind) return;
-  const title = html("h2", {}, `${capitalize(kind)} ${id}`, html("a", { href: "#" }, "Close"));
-  show($("#found"), title, "Looking…");
-  const found = await { account, block, envelope, member }
-    [kind](encodeURIComponent(id))
-    .catch((error) => html("p", {}, sentence(error.message)));
-  if (location.hash === asked) show($("#found"), title, found);
+  lookup = kind && { kind, id: decoded(text), readAgainAt: 0 };
+  if (!lookup) return;
+  show($("#found > h2"), `${capitalize(kind)} ${lookup.id}`, html("a", { href: "#" }, "Close"));
+  showCard({ content: "Looking…" });
+  refreshLookup();
 }
 
+function decoded(text) {
+  try {
+    return decodeURIComponent(text);
+  } catch {
+    return text;
+  }
+}
+
+export async function refreshLookup() {
+  const asked = lookup;
+  if (!asked || asked.isReading || Date.now() < asked.readAgainAt) return;
+  asked.isReading = true;
+  const card = await { account, block, envelope, member }[asked.kind](asked.id).catch(failure);
+  asked.isReading = false;
+  asked.readAgainAt = Date.now() + (card.pauseMs ?? 0);
+  if (asked === lookup) showCard(card);
+}
+
+/** After an outage nothing that can change is taken for current, however long its pause. */
+export function distrustLookup() {
+  if (lookup && lookup.readAgainAt !== FINAL) lookup.readAgainAt = 0;
+}
+
+function failure({ code, message }) {
+  const text = code ? sentence(message) : `This validator is not answering. Trying again. (${message})`;
+  return { content: html("p", {}, text) };
+}
+
+/** The height has an element of its own, so that the reader's selection outlasts a new one. */
+function showCard({ content, asOf }) {
+  show($("#found > div"), content);
+  show($("#found > p"), asOf ? ["As of height ", asOf, "."] : []);
+}
+
+const isNumber = (text) => /^\d+$/.test(text) && BigInt(text) < 2n ** 64n;
+
 async function account(id) {
+  if (!isNumber(id)) return { content: "An account's id is a whole number, such as 100." };
   const { state, proof } = await get(`v1/accounts/${id}?${WAIT}`);
-  const { height } = checkpointOf(proof);
-  if (!state.account) return `There is no such account at height ${count(height)}.`;
+  const asOf = link("block", checkpointOf(proof).height);
+  if (!state.account) return { content: "There is no such account.", asOf };
   const { member, frozen, holdings, held } = state.account;
   const [parties] = await Promise.all([get("v1/parties"), learnAssets(holdings.map(({ asset }) => asset))]);
-  return [
+  const content = [
     facts({
       Member: link("member", member, `${member} (${parties[member]?.name})`),
       Status: frozen ? "frozen" : "open",
-      "At height": link("block", height),
     }),
     table(
       ["Asset", "Balance", "Of which held"],
@@ -52,17 +104,16 @@ async function account(id) {
       }),
     ),
   ];
+  return { content, asOf };
 }
 
-async function member(id) {
-  const lists = ["own", "others"].map((whose) =>
-    get(`v1/members/${id}/instructions?whose=${whose}&dated=true&${WAIT}`),
-  );
-  lists.push(get(`v1/obligations?member=${id}&${WAIT}`));
-  const [parties, own, others, owed] = await Promise.all([get("v1/parties"), ...lists]);
-  const party = parties[id];
-  if (party?.role !== "member") return "There is no such member.";
-  await learnAssets([...own, ...others, ...owed].flatMap(assetsOf));
+async function member(name) {
+  const [parties, { executed }] = await Promise.all([get("v1/parties"), get("v1/status")]);
+  const id = findMember(parties, name);
+  if (id === undefined) return { content: "There is no such member." };
+  const [party, lists] = [parties[id], await listsOf(id)];
+  const { listed, own, others } = lists;
+  await learnAssets(assetsOf(lists));
   const pending = (title, list) => [
     html("h2", {}, title),
     list.length === 0
@@ -77,17 +128,19 @@ async function member(id) {
           ]),
         ),
   ];
-  return [
+  const content = [
     facts({
       Name: [`${party.name}  ·  `, html("a", { href: `member.html?member=${id}` }, "its own page")],
       Status: party.suspended ? "suspended" : "active",
       "Instructions kept": `${count(party.used.instructions)} of ${count(party.quotas.instructions)}`,
       Mandates: party.mandates.map(mandate).join("; ") || "none",
     }),
+    areComplete(lists) ? [] : html("p", {}, `Only the first ${count(MOST_ITEMS)} of each list are counted.`),
     pending("Its pending instructions", own),
     pending("Instructions that wait for it", others),
-    owed.length > 0 ? obligations(owed) : [],
+    listed.length > 0 ? obligations(listed) : [],
   ];
+  return { content, asOf: [link("block", executed), ", or a little later"], pauseMs: pauseMsAfter(lists) };
 }
 
 function obligations(listed) {
@@ -97,19 +150,6 @@ function obligations(listed) {
     return [describeObligation(obligation), [obligation.due_since ? "due" : "open", marks]];
   };
   return [html("h2", {}, "Its obligations"), table(["What remains", "Status"], listed.map(cells))];
-}
-
-function describeObligation({ id, low, high, asset, currency, quantity, cash, ...terms }) {
-  const owes = (units, of, [from, to]) =>
-    units.startsWith("-")
-      ? owes(units.slice(1), of, [to, from])
-      : [amount(units, of), route(from.account, to.account), html("br", {})];
-  const name = terms.trade ?? `net of ${plural(Number(terms.trades), "trade")}`;
-  return [
-    quantity === "0" ? [] : owes(quantity, asset, [low, high]),
-    cash === "0" ? [] : owes(cash, currency, [high, low]),
-    html("small", {}, `${name} on ${date(terms.settle_at)}  ·  ${id.slice(0, 8)}`),
-  ];
 }
 
 function mandate({ venue, limits, cash_today, units_today }) {
@@ -123,11 +163,12 @@ function mandate({ venue, limits, cash_today, units_today }) {
 }
 
 async function block(height) {
+  if (!isNumber(height) || Number(height) === 0) return { content: "A height is a whole number, from 1." };
   const [found] = await get(`v1/blocks?height=${height}&limit=1&${WAIT}`);
-  if (!found) return "That height is not certified yet.";
+  if (!found) return { content: "That height is not certified yet." };
   const rows = rowsOf(found);
   const { time, block, state_root, results_root } = checkpointOf(found.proof);
-  return [
+  const content = [
     facts({
       Time: new Date(time).toISOString(),
       Holds: `${plural(rows.length, "transaction")} in ${plural(found.results.length, "envelope")}`,
@@ -140,20 +181,24 @@ async function block(height) {
     await endings(found.notices.flatMap((it) => it.endings)),
     await events(found.notices),
   ];
+  return { content, pauseMs: FINAL };
 }
 
 async function events(notices) {
   const all = notices.flatMap(({ member, events = [] }) =>
-    events.map(({ what }) => ({ member, ...Object.values(what)[0] })),
+    events.map(({ what, postings }) => ({ member, postings, ...Object.values(what)[0] })),
   );
   if (all.length === 0) return [];
   await learnAssets(all.flatMap(assetsOf));
-  const cells = ({ member, change, obligation, end, instruction }) => [
+  const changeOf = (change, { quantity, cash }) =>
+    verdict(change === "settled" && (quantity !== "0" || cash !== "0") ? "settled in part" : change);
+  const cells = ({ member, postings, change, obligation, end, instruction }) => [
     link("member", member, `${member}`),
-    obligation ? describeObligation(obligation) : describe("instruct_dated", instruction),
-    verdict(change ?? (typeof end === "string" ? end : Object.keys(end)[0])),
+    ...(obligation
+      ? [changeOf(change, obligation), describePostings(obligation, postings), describeObligation(obligation)]
+      : [endOf(end), "", describe("instruct_dated", instruction)]),
   ];
-  return table(["Member told", "Instruction, or what remains owed", "Event"], all.map(cells));
+  return table(["Member told", "Event", "What moved", "Instruction, or what has not settled"], all.map(cells));
 }
 
 async function endings(all) {
@@ -162,31 +207,36 @@ async function endings(all) {
   const cells = ({ instruction, reference, end }) => [
     describe("instruct", instruction),
     reference,
-    verdict(typeof end === "string" ? end : Object.keys(end)[0]),
+    endOf(end),
   ];
   return table(["Instruction that ended", "Reference", "How"], all.map(cells));
 }
 
-async function envelope(id) {
+async function envelope(text) {
+  const shown = [...shownEnvelopes].filter((id) => id.startsWith(text.toLowerCase()));
+  const id = text.length >= SHORT_ID && shown.length === 1 ? shown[0] : text;
+  if (!isEnvelopeId(id)) {
+    const short = `The first ${SHORT_ID} will do for one that this page has shown.`;
+    return { content: `An envelope's id has 64 hexadecimal digits. ${short}` };
+  }
   const fate = await get(`v1/envelopes/${id}?wait=none`);
-  if (fate === "pending") return "This validator has accepted it, and is getting it ordered.";
-  if (fate.committed)
-    return [
-      "Committed at height ",
-      link("block", fate.committed.height),
-      ", and not certified yet.",
-    ];
-  if (!fate.certified)
-    return "This validator knows nothing of it. That is no proof that it will not commit.";
+  if (fate === "pending") return { content: "This validator has accepted it, and is getting it ordered." };
+  if (fate.committed) {
+    return { content: ["Committed at height ", link("block", fate.committed.height), ", and not certified yet."] };
+  }
+  if (!fate.certified) {
+    return { content: "This validator knows nothing of it. That is no proof that it will not commit." };
+  }
   const { result, proof } = fate.certified;
   const { height } = checkpointOf(proof);
   const [found] = await get(
     `v1/blocks?height=${height}&index=${result.first_index}&limit=1&${WAIT}`,
   );
-  return [
+  const content = [
     facts({ Fate: "certified", "At height": link("block", height), Certificate: signers(proof) }),
     await transactions(rowsOf(found).filter((row) => row.envelope === result.envelope)),
   ];
+  return { content, pauseMs: FINAL };
 }
 
 function signers({ certificate }) {
@@ -211,64 +261,14 @@ async function transactions(rows) {
   await learnAssets(rows.flatMap(({ transaction }) => assetsOf(transaction)));
   const cells = ({ height, index, envelope, transaction, outcome }) => [
     place(height, index),
-    describe(...Object.entries(transaction)[0]),
-    verdict(outcome),
-    link("envelope", envelope, html("code", {}, envelope.slice(0, 8))),
+    html("div", { class: "wrapped" }, describe(...Object.entries(transaction)[0])),
+    outcomeOf(transaction, outcome),
+    envelopeLink(envelope),
   ];
   return table(["Height : index", "Transaction", "Outcome", "Envelope"], rows.map(cells));
 }
 
 const place = (height, index) => [link("block", height), html("small", {}, ` : ${index}`)];
-
-const LEVELS = { settled: "good", matched: "good", pending: "unknown", due: "unknown" };
-
-const verdict = (name) => html("span", { "data-level": LEVELS[name] ?? "warning" }, words(name));
-
-const route = (from, to) => [
-  html("small", {}, "  ·  "),
-  link("account", from, `${from}`),
-  " → ",
-  link("account", to, `${to}`),
-];
-
-function describe(kind, fields) {
-  const { from, to, asset, quantity, cash, currency = 0, settle_at } = fields;
-  const terms = () =>
-    `${amount(quantity, asset)} ${cash === "0" ? "free" : `for ${amount(cash, currency)}`}` +
-    (settle_at === undefined ? "" : ` on ${date(settle_at)}`);
-  if (kind === "trade" || kind === "book") return [terms(), route(from, to)];
-  if (kind === "transfer") return [amount(quantity, asset), route(from, to)];
-  if (kind === "sweep") return [`all ${symbol(asset)}`, route(from, to)];
-  if (kind === "settle") return `settle ${plural(fields.legs.length, "obligation")}`;
-  if (kind === "instruct_dated")
-    return describe("instruct", { ...fields.instruction, ...fields.dated });
-  if (kind === "instruct") {
-    const { member, side, account, counterparty, trade, hold } = fields;
-    return [
-      `${side} ${terms()}`,
-      html("br", {}),
-      html("small", {}, `${trade}${hold ? ", hold" : ""}  ·  account `),
-      link("account", account, `${account}`),
-      html("small", {}, " of member "),
-      link("member", member, `${member}`),
-      html("small", {}, side === "deliver" ? " to " : " from "),
-      link("member", counterparty, `${counterparty}`),
-    ];
-  }
-  return [`${words(kind)} `, html("small", {}, details(fields))];
-}
-
-const details = (fields) =>
-  Object.entries(fields)
-    .filter(([name, value]) => name !== "proof" && value !== null)
-    .map(([name, value]) =>
-      typeof value === "object"
-        ? `${words(name)} (${details(value)})`
-        : `${words(name)} ${`${value}`.slice(0, 20)}`,
-    )
-    .join(", ");
-
-const link = (kind, id, text = count(id)) => html("a", { href: `#${kind}/${id}` }, text);
 
 const facts = (named) =>
   html(

@@ -3,7 +3,7 @@
 import { every, get, metrics, usePass } from "./api.js";
 import { chart } from "./charts.js";
 import { diagnose, nameOf } from "./diagnosis.js";
-import { showLatest, showLookup } from "./ledger.js";
+import { distrustLookup, isEnvelopeId, refreshLookup, showLatest, showLookup } from "./ledger.js";
 import { showLinks } from "./links.js";
 import { recordTurns, showPipeline, showValidators } from "./network.js";
 import { $, html, onSubmit, show } from "./page.js";
@@ -13,6 +13,7 @@ import { showVersions } from "./versions.js";
 const STATUS_PERIOD_MS = 250;
 /** Everything else is fetched with every so many statuses. */
 const SLOW_EVERY = 4;
+const LOOKUP_PERIOD_MS = 2000;
 
 const seen = { polls: 0, committedAt: 0 };
 
@@ -47,18 +48,19 @@ function announce({ level, title, detail }, stale = false) {
 }
 
 function unreachable(error) {
+  distrustLookup();
   const detail = `What is shown below is old. Try another validator's console. (${error.message})`;
   announce({ level: "bad", title: "This validator is not answering", detail }, true);
 }
 
 onSubmit($("#lookup"), ({ kind, id }) => {
-  const plain = id.replaceAll(/[\s,]/g, "");
-  const target = `#${/^[0-9a-f]{64}$/i.test(plain) ? "envelope" : kind}/${plain}`;
+  const plain = kind === "member" ? id.trim() : id.replaceAll(/[\s,]/g, "");
+  const target = `#${isEnvelopeId(plain) ? "envelope" : kind}/${encodeURIComponent(plain)}`;
   if (location.hash === target) showLookup();
   location.hash = target;
 });
 onSubmit($("#pass"), ({ pass }) => {
-  usePass(pass.trim());
+  usePass(pass);
   showLookup();
 });
 addEventListener("hashchange", showLookup);
@@ -66,3 +68,4 @@ addEventListener("hashchange", showLookup);
 showLookup();
 every(STATUS_PERIOD_MS, () => poll().catch(unreachable));
 every(STATUS_PERIOD_MS * SLOW_EVERY, showLatest);
+every(LOOKUP_PERIOD_MS, refreshLookup);

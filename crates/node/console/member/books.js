@@ -2,39 +2,10 @@
 
 import { WAIT, checkpointOf, get } from "../api.js";
 import { assetsOf, learnAssets } from "../assets.js";
+import { listsOf, patiently } from "../lists.js";
 
-const PAGE = 1000;
-/** Of each list. A clearing house can have a million obligations, which is a job for the export. */
-export const MOST_ITEMS = 50 * PAGE;
 const NOTICES = 100;
 const READS_AT_ONCE = 6;
-const TRIES = 5;
-
-/** A long list can use up what the validator gives one address, and must then wait for its turn. */
-async function patiently(path, tries = TRIES) {
-  try {
-    return await get(path);
-  } catch (error) {
-    if (!error.retryAfterMs || tries === 1) throw error;
-    await new Promise((resolve) => setTimeout(resolve, error.retryAfterMs));
-    return patiently(path, tries - 1);
-  }
-}
-
-async function pages(path, after) {
-  const all = [];
-  for (;;) {
-    const page = await patiently(`${path}&${WAIT}${all.length > 0 ? after(all.at(-1)) : ""}`);
-    all.push(...page);
-    if (page.length < PAGE || all.length >= MOST_ITEMS) return all;
-  }
-}
-
-const pending = (member, whose) =>
-  pages(
-    `v1/members/${member}/instructions?whose=${whose}&dated=true`,
-    ({ height, index }) => `&height=${height}&index=${index + 1}`,
-  );
 
 /** The last ones before the number `end`. Notices never change, so the `known` are not read again. */
 async function lastNotices(member, end, known) {
@@ -61,22 +32,13 @@ export class Books {
 
   /** `earlier` are the same member's books, if there are any. */
   static async read(member, parties, earlier) {
-    const [status, listed, own, others, notices] = await Promise.all([
+    const [status, lists, notices] = await Promise.all([
       get("v1/status"),
-      pages(
-        `v1/obligations?member=${member}`,
-        ({ place }) => `&after=${place.time}-${place.height}-${place.index}`,
-      ),
-      pending(member, "own"),
-      pending(member, "others"),
+      listsOf(member),
       lastNotices(member, Number(parties[member].notices), earlier?.notices ?? []),
     ]);
-    await learnAssets(assetsOf([listed, own, others, notices]));
-    return Object.assign(new Books(), { member, parties, status, listed, own, others, notices });
-  }
-
-  get isComplete() {
-    return [this.listed, this.own, this.others].every((list) => list.length < MOST_ITEMS);
+    await learnAssets(assetsOf([lists, notices]));
+    return Object.assign(new Books(), { member, parties, status, ...lists, notices });
   }
 
   nameOf(member) {

@@ -1,34 +1,35 @@
 // Keeps a member's page current. Its address has the member and the search, so that a fail can be linked to.
 
 import { every, get, usePass } from "../api.js";
+import { MOST_ITEMS, areComplete, findMember, pauseMsAfter } from "../lists.js";
 import { $, count, html, onSubmit, plural, sentence, show } from "../page.js";
-import { Books, MOST_ITEMS } from "./books.js";
+import { Books } from "./books.js";
 import { Desk, moment } from "./tables.js";
 
 const PERIOD_MS = 2000;
-/** Long lists are read less often. */
-const PAUSE_FOR_EACH_MS = 1;
 
 const address = new URL(location);
 const chosen = address.searchParams.get("member");
 const savedAccounts = `accounts of ${chosen}`;
 let desk;
+let readAgainAt = 0;
 let drawings = 0;
 
 async function refresh() {
-  const parties = await get("v1/parties");
+  const [parties, { health }] = await Promise.all([get("v1/parties"), get("v1/status")]);
   $("#pass").hidden = true;
-  const member = /^\d+$/.test(chosen) ? Number(chosen) : parties.findIndex(({ name }) => name === chosen);
+  const member = findMember(parties, chosen);
   offer(parties, member);
-  if (parties[member]?.role !== "member") {
+  if (member === undefined) {
     const title = chosen ? `There is no member ${chosen}` : "Choose a member";
     return announce("unknown", title, "This page then shows its fails, obligations and positions.");
   }
-  desk = await Desk.of(await Books.read(member, parties, desk?.books));
-  await draw();
-  summarise();
-  const items = desk.books.listed.length + desk.unmatched.length;
-  await new Promise((resolve) => setTimeout(resolve, items * PAUSE_FOR_EACH_MS));
+  if (Date.now() >= readAgainAt) {
+    desk = await Desk.of(await Books.read(member, parties, desk?.books));
+    await draw();
+    readAgainAt = Date.now() + pauseMsAfter(desk.books);
+  }
+  summarise(health, parties[member]);
 }
 
 function offer(parties, member) {
@@ -47,16 +48,18 @@ async function draw() {
   $("#books").hidden = false;
 }
 
-function summarise() {
+/** The arguments are current, while the books can be older. */
+function summarise(health, party) {
   const { books, fails, needs, today } = desk;
-  const { health, time } = books.status;
-  const isTroubled = needs.length > 0 || !books.isComplete || !health.healthy;
+  const hasNews = party.notices !== books.parties[books.member].notices;
+  const isTroubled = needs.length > 0 || !areComplete(books) || !health.healthy || hasNews;
   const details = [
-    books.parties[books.member].suspended && "This member is suspended.",
+    party.suspended && "This member is suspended.",
     needs.length > 0 && `${plural(needs.length, "position")} to fund.`,
     `${count(today.length)} still to settle today.`,
-    !books.isComplete && `Only the first ${count(MOST_ITEMS)} of each list are counted and searched.`,
-    `As of ${moment(time)} UTC.`,
+    !areComplete(books) && `Only the first ${count(MOST_ITEMS)} of each list are counted and searched.`,
+    `As of ${moment(books.status.time)} UTC.`,
+    hasNews && "There are newer notices, which the next reading will show.",
     !health.healthy && `This validator is not healthy: ${health.reason}.`,
   ];
   const level = fails.length > 0 ? "bad" : isTroubled ? "warning" : "good";
@@ -72,6 +75,7 @@ function announce(level, title, detail, isStale = false) {
 }
 
 function failed(error) {
+  readAgainAt = 0;
   if (error.code === "forbidden") {
     $("#pass").hidden = false;
     $("#books").hidden = true;
@@ -96,6 +100,6 @@ onSubmit($("#further"), ({ accounts }) => {
   localStorage.setItem(savedAccounts, accounts);
   draw().catch(failed);
 });
-onSubmit($("#pass"), ({ pass }) => usePass(pass.trim()));
+onSubmit($("#pass"), ({ pass }) => usePass(pass));
 
 every(PERIOD_MS, () => refresh().catch(failed));

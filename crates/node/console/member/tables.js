@@ -1,13 +1,14 @@
 // The tables of a member's page. Each shows those of its rows that have all the words searched for.
 
-import { amount, symbol } from "../assets.js";
+import { amount, symbol, symbols } from "../assets.js";
+import { MOST_ITEMS } from "../lists.js";
 import { count, date, html, table, words } from "../page.js";
-import { MOST_ITEMS } from "./books.js";
 import { gains, netDebts, reasons } from "./debts.js";
 
 const ROWS = 50;
 const MOST_ACCOUNTS = 200;
 const DAY_MS = 86_400_000;
+const ABOUT_NETS = "Nets keep no references or trade ids. Find them by counterparty, account or symbol.";
 
 const quiet = (...text) => html("p", { class: "quiet" }, text);
 const figure = (...text) => html("span", { class: "amount" }, text);
@@ -15,15 +16,21 @@ const toned = (level, text) => html("span", { "data-level": level }, text);
 const lines = (all) => all.map((line) => html("div", {}, line));
 export const moment = (ms) => date(ms).replace("T", " ").replace("Z", "");
 
-/** `textsOf` gives all that a row can be found by. */
-function matching(rows, search, textsOf) {
+/** A number, a party's name or a symbol is only found whole: member-1 is not member-12. */
+function termsOf(search, parties) {
+  const names = new Set([...parties.map(({ name }) => name), ...symbols()].map((it) => it.toLowerCase()));
   const wanted = search.toLowerCase().split(/\s+/).filter(Boolean);
-  if (wanted.length === 0) return rows;
+  return wanted.map((word) => ({ word, isWhole: /^\d+$/.test(word) || names.has(word) }));
+}
+
+/** `textsOf` gives all that a row can be found by. */
+function matching(rows, terms, textsOf) {
+  if (terms.length === 0) return rows;
   return rows.filter((row) => {
-    const text = textsOf(row).join(" ").toLowerCase();
+    const text = ` ${textsOf(row).join(" ").toLowerCase()} `;
     // Any few digits are somewhere in some id.
     const isId = (word) => word.length >= 8 && row.id?.startsWith(word);
-    return wanted.every((word) => text.includes(word) || isId(word));
+    return terms.every(({ word, isWhole }) => text.includes(isWhole ? ` ${word} ` : word) || isId(word));
   });
 }
 
@@ -46,7 +53,9 @@ function dealOfObligation(books, obligation, references) {
     counterparty: books.nameOf(isLow ? high.member : low.member),
     accounts: sides.map(({ account }) => account),
     assets: [asset, currency],
-    moves: gains(obligation).filter(({ side }) => side === sides[0]),
+    moves: gains(obligation)
+      .filter(({ side }) => sides.includes(side))
+      .map(({ side, ...move }) => ({ ...move, account: side.account })),
   };
 }
 
@@ -88,10 +97,9 @@ function endedDeals(books) {
     if (change === "due" || change === "marked") return [];
     const deal = dealOfObligation(books, obligation, [reference, reference]);
     if (change !== "settled") return { ...deal, status: status(change) };
-    const own = postings.filter(({ account }) => account === deal.accounts[0]);
     return {
       ...deal,
-      moves: own.map((posting) => ({ asset: posting.asset, gain: BigInt(posting.amount) })),
+      moves: postings.map(({ account, asset, amount: units }) => ({ account, asset, gain: BigInt(units) })),
       status: status(deal.moves.length > 0 ? "settled in part" : "settled"),
     };
   };
@@ -100,8 +108,11 @@ function endedDeals(books) {
   return books.notices.flatMap(ofNotice).reverse();
 }
 
+const isNet = ({ obligation }) => obligation && !obligation.trade;
+
 const textsOfDeal = (deal) => [
   deal.trade,
+  ...deal.trade.split("@"),
   deal.reference,
   deal.otherReference,
   deal.counterparty,
@@ -112,7 +123,9 @@ const textsOfDeal = (deal) => [
 function dealTable(deals, none, { when = "Settles, UTC", last = "Status", status }) {
   const moved = (deal, sign) => {
     const moves = deal.moves.filter(({ gain }) => sign * gain > 0n);
-    return figure(lines(moves.map(({ asset, gain }) => amount(sign * gain, asset))));
+    const where = (account) =>
+      deal.accounts.length > 1 ? html("small", {}, ` ${sign < 0n ? "from" : "in"} ${account}`) : [];
+    return figure(lines(moves.map(({ account, asset, gain }) => [amount(sign * gain, asset), where(account)])));
   };
   const cellsOf = (deal) => [
     deal.reference,
@@ -161,7 +174,13 @@ export class Desk {
   /** What to show, by the selector of its place. */
   async tables(search, furtherAccounts) {
     const none = search.trim() ? "Nothing matches the search." : "None.";
-    const found = (deals) => matching(deals, search, textsOfDeal);
+    const terms = termsOf(search, this.books.parties);
+    const found = (deals) => matching(deals, terms, textsOfDeal);
+    const searched = (deals, columns) => {
+      const shown = found(deals);
+      const hidesNets = deals.some(isNet) && !shown.some(isNet);
+      return [dealTable(shown, none, columns), hidesNets ? quiet(ABOUT_NETS) : []];
+    };
     const fails = found(this.fails);
     const sides = fails.slice(0, ROWS).flatMap(({ obligation }) => [obligation.low, obligation.high]);
     await this.books.readAccounts(sides.map(({ account }) => account));
@@ -169,14 +188,14 @@ export class Desk {
     const total = count(Number(this.books.parties[this.books.member].used.accounts));
     const whileOpen = { status: (deal) => lines(["matched", ...this.#marks(deal, ["waived", "stopped"])]) };
     return {
-      "#fails > div": dealTable(fails, none, { last: "Reason", status: (deal) => this.#why(deal) }),
-      "#funding > div": this.#funding(search, none),
-      "#today > div": dealTable(found(this.today), none, whileOpen),
-      "#positions > div": this.#positions(accounts, search, none),
+      "#fails > div": searched(this.fails, { last: "Reason", status: (deal) => this.#why(deal) }),
+      "#funding > div": this.#funding(terms, none),
+      "#today > div": searched(this.today, whileOpen),
+      "#positions > div": this.#positions(accounts, terms, none),
       "#positions small": `${accounts.length} of ${total} accounts: those named on this page, and those you add`,
-      "#unmatched > div": dealTable(found(this.unmatched), none, {}),
-      "#later > div": dealTable(found(this.later), none, whileOpen),
-      "#lately > div": dealTable(found(this.lately), none, { when: "When, UTC" }),
+      "#unmatched > div": searched(this.unmatched, {}),
+      "#later > div": searched(this.later, whileOpen),
+      "#lately > div": searched(this.lately, { when: "When, UTC" }),
     };
   }
 
@@ -192,7 +211,7 @@ export class Desk {
     return lines([...shown, ...this.#marks(deal, ["waived"])]);
   }
 
-  #funding(search, none) {
+  #funding(terms, none) {
     if (!this.hasAllOfToday) {
       const command = `tallyrun obligations ${this.books.member} --funding`;
       return quiet("There are too many obligations to sum here. Run ", html("code", {}, command), ".");
@@ -202,7 +221,7 @@ export class Desk {
       ...[gives, gets, has].map((units) => figure(amount(units, asset))),
       figure(toned("bad", amount(needs, asset))),
     ];
-    const rows = matching(this.needs, search, ({ account, asset }) => [account, symbol(asset)]);
+    const rows = matching(this.needs, terms, ({ account, asset }) => [account, symbol(asset)]);
     return listing(["Account", ...["Gives", "Gets", "Has", "Needs"].map((head) => figure(head))], rows, cellsOf, none);
   }
 
@@ -215,7 +234,7 @@ export class Desk {
     return ids.filter((id) => this.books.account(id)?.member === this.books.member);
   }
 
-  #positions(ids, search, none) {
+  #positions(ids, terms, none) {
     const all = ids.flatMap((id) => {
       const { holdings } = this.books.account(id);
       return [...(holdings.size > 0 ? holdings : [[0, 0n]])].map(([asset, units]) => ({ account: id, asset, units }));
@@ -229,7 +248,7 @@ export class Desk {
         figure(amount(available, asset)),
       ];
     };
-    const rows = matching(all, search, ({ account, asset }) => [account, symbol(asset)]);
+    const rows = matching(all, terms, ({ account, asset }) => [account, symbol(asset)]);
     return listing(["Account", figure("Balance"), figure("Of which held"), figure("Available")], rows, cellsOf, none);
   }
 }

@@ -25,6 +25,7 @@ pub(crate) fn routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
         "/diagnosis.js" SCRIPT,
         "/ledger.js" SCRIPT,
         "/links.js" SCRIPT,
+        "/lists.js" SCRIPT,
         "/main.js" SCRIPT,
         "/member/books.js" SCRIPT,
         "/member/debts.js" SCRIPT,
@@ -34,6 +35,7 @@ pub(crate) fn routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
         "/page.js" SCRIPT,
         "/standing.js" SCRIPT,
         "/versions.js" SCRIPT,
+        "/wording.js" SCRIPT,
     };
     files.into_iter().fold(Router::new(), |router, (path, content_type, text)| {
         let headers = [

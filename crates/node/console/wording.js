@@ -1,0 +1,131 @@
+// Transactions, outcomes and obligations, in the command line's words and amounts.
+
+import { amount, symbol } from "./assets.js";
+import { count, date, html, plural, words } from "./page.js";
+
+/** Keys and signatures are longer, and are cut. */
+const LONGEST_DETAIL = 64;
+
+const LEVELS = { settled: "good", done: "good", matched: "good", pending: "unknown", due: "unknown" };
+
+export const verdict = (name) => html("span", { "data-level": LEVELS[name] ?? "warning" }, words(name));
+
+/** To a back office, "settled" is the opposite of what a cancellation or a waiver brings about. */
+export const outcomeOf = ({ cancel, waive }, outcome) =>
+  verdict(outcome === "settled" && (cancel || waive) ? "done" : outcome);
+
+export const endOf = (end) => verdict(typeof end === "string" ? end : Object.keys(end)[0]);
+
+const named = (kind, id) => [`${kind} `, link(kind, id, `${id}`)];
+
+const route = (from, to) => [
+  html("small", {}, "  ·  "),
+  link("account", from, `${from}`),
+  " → ",
+  link("account", to, `${to}`),
+];
+
+export function describe(kind, fields) {
+  const { from, to, asset, quantity, cash, currency = 0, settle_at } = fields;
+  const terms = () =>
+    `${amount(quantity, asset)} ${cash === "0" ? "free" : `for ${amount(cash, currency)}`}` +
+    (settle_at === undefined ? "" : ` on ${date(settle_at)}`);
+  if (kind === "trade" || kind === "book") return [terms(), route(from, to)];
+  if (kind === "transfer") return [amount(quantity, asset), route(from, to)];
+  if (kind === "sweep") return [`all ${symbol(asset)}`, route(from, to)];
+  if (kind === "settle") return `settle ${plural(fields.legs.length, "obligation")}`;
+  if (kind === "instruct_dated")
+    return describe("instruct", { ...fields.instruction, ...fields.dated });
+  if (kind === "instruct") {
+    const { member, side, account, counterparty, trade, hold } = fields;
+    return [
+      `${side} ${terms()}`,
+      html("br", {}),
+      html("small", {}, `${trade}${hold ? ", hold" : ""}  ·  account `),
+      link("account", account, `${account}`),
+      html("small", {}, " of member "),
+      link("member", member, `${member}`),
+      html("small", {}, side === "deliver" ? " to " : " from "),
+      link("member", counterparty, `${counterparty}`),
+    ];
+  }
+  return UPKEEP[kind]?.(fields) ?? [`${words(kind)} `, html("small", {}, details(fields))];
+}
+
+const UPKEEP = {
+  issue: ({ to, asset, quantity }) => [`issue ${amount(quantity, asset)} to `, named("account", to)],
+  redeem: ({ from, asset, quantity }) => [`redeem ${amount(quantity, asset)} from `, named("account", from)],
+  create_asset: (it) => `create ${it.symbol} with ${it.decimals} decimals for issuer ${it.issuer}`,
+  open_account: ({ member }) => ["open an account for ", named("member", member)],
+  freeze: ({ account }) => ["freeze ", named("account", account)],
+  unfreeze: ({ account }) => ["unfreeze ", named("account", account)],
+  cancel: ({ member, counterparty, trade }) => [
+    "cancel the instruction of ",
+    named("member", member),
+    ` for trade "${trade}" with `,
+    named("member", counterparty),
+  ],
+  grant_mandate({ member, venue, limits: { until, cash_per_day: cash, units_per_day: units } }) {
+    return [
+      `let venue ${venue} trade for `,
+      named("member", member),
+      `, for ${cash === null ? "any cash" : amount(cash, 0)}`,
+      ` and ${units === null ? "any" : count(BigInt(units))} units of securities a day`,
+      `, until ${until === null ? "it is revoked" : date(until)}`,
+    ];
+  },
+  revoke_mandate: ({ member, venue }) => [`stop venue ${venue} trading for `, named("member", member)],
+  appoint({ member, venue, books, settles, currency }) {
+    const powers = [books && `book (under limits, against ${symbol(currency)})`, settles && "settle"];
+    const allowed = powers.filter(Boolean).join(" and ") || "neither book nor settle";
+    return [`let venue ${venue} ${allowed} for `, named("member", member)];
+  },
+  waive({ member, obligation, mark }) {
+    const acts = { none: "takes its mark off", stopped: "stops and gives up" };
+    const act = mark.waived ? (mark.waived.last ? "ends" : "gives up") : acts[mark];
+    return [named("member", member), ` ${act} obligation ${obligation}`];
+  },
+};
+
+const shorten = (text) => (text.length > LONGEST_DETAIL ? `${text.slice(0, LONGEST_DETAIL)}…` : text);
+
+const details = (fields) =>
+  Object.entries(fields)
+    .filter(([name, value]) => name !== "proof" && value !== null)
+    .map(([name, value]) =>
+      typeof value === "object"
+        ? `${words(name)} (${details(value)})`
+        : `${words(name)} ${shorten(`${value}`)}`,
+    )
+    .join(", ");
+
+export const link = (kind, id, text = count(id)) => html("a", { href: `#${kind}/${id}` }, text);
+
+/** A negative amount goes the other way. */
+function flow(units, asset, from, to) {
+  if (units < 0n) return flow(-units, asset, to, from);
+  return units === 0n ? [] : html("div", {}, amount(units, asset), route(from.account, to.account));
+}
+
+const flows = ({ low, high, asset, currency }, quantity, cash) =>
+  [flow(quantity, asset, low, high), flow(cash, currency, high, low)].flat();
+
+/** What remains of it, and which it is. */
+export function describeObligation(obligation) {
+  const { id, quantity, cash, trade, trades, settle_at } = obligation;
+  const owed = flows(obligation, BigInt(quantity), BigInt(cash));
+  const name = trade ?? `net of ${plural(Number(trades), "trade")}`;
+  return [
+    owed.length > 0 ? owed : html("div", {}, "nothing"),
+    html("small", {}, `${name} on ${date(settle_at)}  ·  ${id.slice(0, 8)}`),
+  ];
+}
+
+/** A member that has both sides is told of each movement twice, so one account's postings are taken. */
+export function describePostings({ low, high, asset }, postings) {
+  const [own, other] = postings[0]?.account === low.account ? [low, high] : [high, low];
+  return postings
+    .filter(({ account }) => account === own.account)
+    .sort((one, another) => (another.asset === asset) - (one.asset === asset))
+    .map((posting) => flow(BigInt(posting.amount), posting.asset, other, own));
+}
