@@ -66,9 +66,24 @@ def test_a_second_dividend_needs_a_name_and_then_has_its_own_claims(company):
     for payer in 101, 104:
         company.change_machines()
         assert "paid from account 101" in desk.complaint(company.dividend(payer, "special"))
-    desk.run(f"{company.dividend(101, 'special')} --event SPECIAL")
+    desk.run(f"{company.dividend(101, 'special')} --event SPECIAL --another")
     company.pay("special")
     assert company.cash() == [2_000_00, 0]
+
+
+def test_a_dividend_is_not_written_both_with_and_without_a_name(company):
+    desk = company.desk
+    named, unnamed = f"{company.dividend(101, 'named')} --event Q1", company.dividend(101, "plain")
+    desk.run(f"{company.dividend(101, 'trial')} --event Q1")
+    assert "written with --event Q1" in desk.complaint(unnamed)
+    company.change_machines()
+    desk.run(unnamed)
+    assert "written without a name" in desk.complaint(named)
+    company.pay("plain")
+    desk.run(f"export --once --postgres {company.books}")
+    company.change_machines()
+    assert "paid from account 101 without a name" in desk.complaint(named)
+    assert not (desk.network.folder / "named").exists()
 
 
 def test_claims_without_a_name_keep_their_ids_and_are_paid_once(company):

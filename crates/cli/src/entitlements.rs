@@ -62,6 +62,9 @@ pub(crate) struct Args {
     /// It has no name, and is the one that was written or paid before. Its payments must not be sent again
     #[arg(long, conflicts_with = "event")]
     same: bool,
+    /// It is not the one with this time and rate that was written or paid before, where only one of the two has a name
+    #[arg(long, conflicts_with = "same")]
+    another: bool,
     /// Where to write the files
     #[arg(long, value_name = "FOLDER")]
     out: PathBuf,
@@ -159,14 +162,25 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<Exit> {
     let (payments, sum) = distribution.pay(args.from, &others)?;
     let claims = distribution.claim(&register.debts, &session).await?;
     let has_begun = distribution.has_begun_in(&args.out)?;
-    if args.event.is_none() {
-        let reference = &distribution.reference();
-        let dividend = Dividend { id, reference, from: args.from, payer, folder: &args.out };
+    let reference = &reference(terms);
+    let dividend = Dividend { id: terms, reference, from: args.from, payer, folder: &args.out };
+    if !(has_begun || args.same || args.another)
+        && let Some(other) =
+            dividend.namesake(args.event.as_deref(), &export, session.memory).await?
+    {
+        bail!(
+            "a dividend or split with this time and rate {other}. If this is the same, work it out in \
+             that way, or all of it would be paid twice. If it is another, give --another"
+        );
+    }
+    if let Some(event) = &args.event {
+        dividend.remember_name(event, session.memory)?;
+    } else {
         let twin = dividend.twin(&export, session.memory).await?;
         if let Some(twin) = twin.filter(|_| claims > 0 && !has_begun && !args.same) {
             bail!(
                 "a dividend or split with this time and rate {twin}, and this one would share its claims. \
-                 If it is another, give it a name with --event. If it is the same, give --same, and do \
+                 If it is another, give --another and an --event. If it is the same, give --same, and do \
                  not send its payments again"
             );
         }
@@ -202,14 +216,15 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<Exit> {
     Ok(Exit::Done)
 }
 
-impl Distribution {
-    fn reference(&self) -> String {
-        format!("ENT-{:.12}", self.id.to_string())
-    }
+/// That of each payment of the distribution with this id.
+fn reference(id: Digest) -> String {
+    format!("ENT-{:.12}", id.to_string())
+}
 
+impl Distribution {
     /// Returns how many payments there are, and their sum.
     fn pay(&mut self, from: AccountId, holders: &[Holder]) -> Result<(u64, u128)> {
-        let reference = self.reference();
+        let reference = reference(self.id);
         let asset = self.paid_in;
         let mut count = 0;
         let mut sum = 0;

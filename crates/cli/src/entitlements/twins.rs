@@ -2,6 +2,7 @@
 //!
 //! The id of one without a name comes from its assets, its record time and its rate, so that each member arrives at
 //! it alone. The ledger takes a claim's id once, so a second dividend with those terms would pay no claims.
+//! A name changes the id, so one dividend that is worked out both with and without it would be paid twice.
 
 use std::path::{Path, absolute};
 
@@ -12,6 +13,7 @@ use tallyrun_protocol::{AccountId, Digest, PartyId};
 
 use crate::memory;
 
+/// As it is without a name.
 pub(super) struct Dividend<'a> {
     pub id: Digest,
     /// That of each of its payments.
@@ -40,7 +42,30 @@ impl Dividend<'_> {
         memory: memory::Folder,
     ) -> Result<Option<String>> {
         let written = self.written_before(export, memory).await?;
-        Ok(self.paid_before(export).await?.or(written))
+        // Another member, which cannot pay from that account, checks what it has been paid from there.
+        let is_a_check = export.member.is_some_and(|member| member != self.payer);
+        Ok(self.paid_before(export, is_a_check.then_some(self.from)).await?.or(written))
+    }
+
+    /// What points to one with these terms that has a name where `event` is none, or the reverse.
+    pub(super) async fn namesake(
+        &self,
+        event: Option<&str>,
+        export: &Reading,
+        memory: memory::Folder,
+    ) -> Result<Option<String>> {
+        if event.is_none() {
+            let name = memory.given(&format!("{}.event", self.id))?;
+            return Ok(name.map(|name| format!("has been written with --event {name}")));
+        }
+        let written =
+            memory.given(&format!("{}.payer", self.id))?.map(|_| "has been written".into());
+        let found = self.paid_before(export, None).await?.or(written);
+        Ok(found.map(|found| format!("{found} without a name")))
+    }
+
+    pub(super) fn remember_name(&self, event: &str, memory: memory::Folder) -> Result<()> {
+        memory.first(&format!("{}.event", self.id), event).map(drop)
     }
 
     async fn written_before(
@@ -62,16 +87,18 @@ impl Dividend<'_> {
         Ok((first != folder).then(|| format!("has been written to {first}")))
     }
 
-    async fn paid_before(&self, export: &Reading) -> Result<Option<String>> {
+    async fn paid_before(
+        &self,
+        export: &Reading,
+        except_from: Option<AccountId>,
+    ) -> Result<Option<String>> {
         let query = format!(
             "SELECT DISTINCT from_account FROM transactions
              WHERE reference = '{}' AND kind = 'transfer' AND outcome = 'settled' ORDER BY 1",
             self.reference
         );
-        // Another member, which cannot pay from that account, checks what it has been paid from there.
-        let is_a_check = export.member.is_some_and(|member| member != self.payer);
         let payments = export.rows::<Payment>(&query).await?;
-        let twin = payments.iter().find(|paid| !is_a_check || paid.from_account != self.from);
+        let twin = payments.iter().find(|paid| Some(paid.from_account) != except_from);
         Ok(twin.map(|paid| format!("has been paid from account {}", paid.from_account)))
     }
 }
