@@ -3,9 +3,13 @@
 import contextlib
 import itertools
 import json
+import os
+import signal
 import socket
 import socketserver
+import subprocess
 import threading
+import time
 
 import pytest
 
@@ -144,6 +148,31 @@ def test_a_failed_or_unsent_waiver_is_not_sent_over_a_later_stop(desk):
         desk.run(f"{sale.waive} --stop")
         desk.run(f"{command} {options}", statuses[1:])
         assert sale.mark == t.Mark.STOPPED
+
+
+def test_a_file_lifts_no_stop_of_its_own(desk, sale):
+    rows = [f"waive,,,{sale.seller.member},{sale.id},,,,,,stopped", f"{sale.waiver(sale.seller)},"]
+    (desk.network.folder / "both.csv").write_text("\n".join([f"{HEADER},mark", *rows, ""]))
+    assert "row 1 stops this obligation" in desk.complaint("submit both.csv")
+    assert sale.mark == t.Mark.NONE
+
+
+def test_a_part_keeps_its_decimals_when_the_list_of_assets_is_late(desk):
+    seller, buyer = offices(desk, next(MEMBERS), next(MEMBERS))
+    desk.run(f"upkeep issue 100 FUND --to {seller.account}")
+    desk.fund({(buyer.account, t.CASH): 1_000_00})
+    terms = f"100 FUND --cash 1000 --trade T@{desk.date} --settle-on {in_seconds(0)}"
+    for side, own, other in [("deliver", seller, buyer), ("receive", buyer, seller)]:
+        desk.run(f"instruct {side} {terms} --account {own.account} --counterparty {other.member}")
+    [owed] = eventually(lambda: desk.owed(seller.member, due=True))
+    with contextlib.ExitStack() as pause:
+        for pid in desk.network.pids:
+            os.kill(pid, signal.SIGSTOP)
+            pause.callback(os.kill, pid, signal.SIGCONT)
+        run = desk.start(f"settle {owed.id.hex()}:50", stdout=subprocess.DEVNULL)
+        time.sleep(4)
+    assert run.wait() == 0
+    assert desk.holdings(buyer.account)[desk.assets["FUND"]] == 50_00
 
 
 def test_a_draft_lifts_no_stop(desk, sale):

@@ -5,7 +5,7 @@
 
 use std::{collections::HashMap, ops::Range};
 
-use anyhow::{Context, Error, Result, anyhow, ensure};
+use anyhow::{Context, Error, Result, anyhow, bail, ensure};
 use tallyrun_protocol::{
     AssetId, Digest, Entry, Instruction, Mark, NewMark, Obligation, PartyId, Transaction, Waiver,
 };
@@ -74,6 +74,8 @@ pub(crate) struct Premises {
     /// The rows of the linked group that is being read, and its waivers.
     group: Range<usize>,
     waivers: Vec<Waiver>,
+    /// By obligation and member: the row of a stop that no row has taken back so far.
+    stops: HashMap<(Digest, PartyId), usize>,
 }
 
 struct Premise {
@@ -83,6 +85,8 @@ struct Premise {
     claim: Claim,
     /// The asset of an instruction in the same file that would open the obligation.
     opened_in: Option<AssetId>,
+    /// The row of the same file whose stop it would lift.
+    lifts: Option<usize>,
 }
 
 #[derive(Clone, Copy)]
@@ -118,6 +122,11 @@ impl Premises {
                     self.claim(obligation, currency.map(Claim::CashIn));
                     self.claim(obligation, (!last).then_some(Claim::NoStopBy(member)));
                 }
+                match mark {
+                    NewMark::Stopped => self.stops.insert((obligation, member), self.group.end),
+                    NewMark::None => self.stops.remove(&(obligation, member)),
+                    NewMark::Waived { .. } => None,
+                };
                 self.waivers.push(**waiver);
             }
             _ => {}
@@ -130,12 +139,17 @@ impl Premises {
 
     fn claim(&mut self, obligation: Digest, claim: Option<Claim>) {
         let (row, group) = (self.group.end, self.group.clone());
+        let lifts = match claim {
+            Some(Claim::NoStopBy(member)) => self.stops.get(&(obligation, member)).copied(),
+            _ => None,
+        };
         self.all.extend(claim.map(|claim| Premise {
             row,
             group,
             obligation,
             claim,
             opened_in: None,
+            lifts,
         }));
     }
 
@@ -189,7 +203,7 @@ impl Premises {
                 (None, Claim::PartIn(_), None) => Err(absent(premise.obligation)),
                 (None, ..) => Ok(()),
             };
-            if let Err(error) = checked {
+            if let Err(error) = checked.and(premise.check_own_stop(|_| true)) {
                 problems.add(premise.blame(error));
             }
         }
@@ -208,7 +222,8 @@ impl Premises {
         let due = self.all.iter().filter(|premise| is_due[premise.row]);
         let owed = agreed(due.clone().map(|it| it.obligation).collect(), session).await?;
         let broken = |premise: &Premise| {
-            let error = premise.claim.check(owed.get(&premise.obligation)?, assets).err()?;
+            let checked = premise.claim.check(owed.get(&premise.obligation)?, assets);
+            let error = checked.and(premise.check_own_stop(|row| is_due[row])).err()?;
             Some(Broken { group: premise.group.clone(), error: premise.blame(error) })
         };
         Ok(due.filter_map(broken).collect())
@@ -216,6 +231,15 @@ impl Premises {
 }
 
 impl Premise {
+    fn check_own_stop(&self, is_due: impl Fn(usize) -> bool) -> Result<()> {
+        let Some(row) = self.lifts.filter(|&row| is_due(row)) else { return Ok(()) };
+        bail!(
+            "row {} stops this obligation, which gives it up already, and a waiver would let it settle \
+             again; leave one of them out",
+            row + 1
+        )
+    }
+
     fn blame(&self, error: Error) -> Error {
         error.context(format!("row {}", self.row + 1))
     }
