@@ -18,7 +18,20 @@ The options below were weighed by argument. Only the chosen ones were built.
 | A retry beside a similar, later instruction | Warn; refuse beside any later one; refuse within two terms | Two terms, which covers a quantity with its amount. It is a guess, since no real member's corrections have been seen. Refusing always would end `--again` for a busy folder |
 | A request with the name and bytes of an earlier one | Always old; new if its file's time has changed | The second, but only after an accepted waiver. For a refused request, a copied folder would bring FI2 back |
 | A request over the member's stop | Send nothing; always send `stopped`; send the mark that is there | The last. The first gets no sese.027, and the second lets one member block a trade by merely asking |
-| Journals of 0.4.0 | Migrate them; read them as they are | As they are. Each of their lines counts as a run, and links come from the files that are still there |
+| Journals of 0.4.0 | Migrate them; read them as they are | As they are. Each of their lines begins a run unless it follows a full one, and links come from the files that are still there |
+
+## When a request is new
+
+The choice of a file's time was wrong both ways. A restored folder sent a withdrawn request again (FI26), and a new request under a refused one's name was ignored (FI25). These options were weighed by argument.
+
+| Option | Verdict |
+|---|---|
+| Demand a later time | It mends `tar`, and not `cp -r` |
+| Note the journal's inode, to recognise a copy | A restore over the old files keeps it |
+| Name and bytes alone | A real second request is dropped in silence |
+| New only after a run has found the file gone; a later time alone gets a refusal | Chosen. Only what a run has seen gets anything signed, and the doubtful case is answered |
+
+The refusal is left out where a new request would change nothing, or each copy of a folder would reject all its waiting requests.
 
 ## Wrong guesses
 

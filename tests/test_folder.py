@@ -65,9 +65,143 @@ def test_a_second_request_after_a_withdrawal_is_sent_and_the_first_is_not(desk, 
     desk.run(f"{waive} --withdraw")
     seller.send("--again")
     assert list(marks(seller).values()) == [t.Mark.NONE]
+    if name == "cancel-A":
+        (seller.inbox / "cancel-A.xml").unlink()
+        seller.send()
     seller.cancel("A", "DELI", file=name)
     assert seller.send()[name] == "pending"
     assert list(marks(seller).values()) == [t.Mark.WAIVED]
+
+
+def test_a_restored_folder_does_not_repeat_a_withdrawn_request(desk, pair, waive):
+    seller, _ = pair
+    seller.cancel("A", "DELI")
+    seller.send()
+    file = seller.inbox / "cancel-A.xml"
+    written = file.stat().st_mtime
+    file.touch()
+    assert seller.send()["cancel-A"] == "pending"
+    desk.run(f"{waive} --withdraw")
+    os.utime(file, (written - 0.5,) * 2)
+    assert seller.send()["cancel-A"] == "withdrawn"
+    assert rejected(seller) == set()
+    file.touch()
+    for options in ("", "--again", "--again"):
+        assert seller.send(options, 3)["cancel-A"] == "refused"
+        assert list(marks(seller).values()) == [t.Mark.NONE]
+    assert rejected(seller) == {("sese.027", "A")}
+
+
+@pytest.mark.parametrize("was_seen_gone", [True, False])
+def test_a_request_under_the_name_of_a_refused_one_is_sent_or_answered(pair, was_seen_gone):
+    seller, _ = pair
+    seller.cancel("A", "DELI")
+    seller.send(status=3)
+    if was_seen_gone:
+        (seller.inbox / "cancel-A.xml").unlink()
+    sell(*pair, "A")
+    seller.send(status=0 if was_seen_gone else 3)
+    seller.cancel("A", "DELI")
+    if was_seen_gone:
+        assert seller.send() == {"A": "cancelled", "cancel-A": "done"}
+    else:
+        assert "a file of another name" in seller.desk.complaint(seller.sending, 3)
+        assert len(list(seller.outbox.glob("*.sese.027.xml"))) == 2
+
+
+@pytest.mark.parametrize("fate", ["stands", "granted", "withdrawn", "denied"])
+def test_a_correction_of_a_matched_trade_goes_only_while_its_cancellation_holds(desk, pair, fate):
+    seller, buyer = pair
+    sell(*pair, "A", day=TODAY)
+    seller.send()
+    obligation = match(*desk.client.pending_sides(seller.member), buyer).hex()
+    sell(*pair, "B", cash=89, link="A")
+    seller.send(status=3)
+    seller.cancel("A", "DELI")
+    assert seller.send(status=3)["cancel-A"] == "pending"
+    if fate == "granted":
+        desk.run(f"waive {obligation} --member {buyer.member}")
+    elif fate == "withdrawn":
+        desk.run(f"waive {obligation} --member {seller.member} --withdraw")
+    elif fate == "denied":
+        desk.run(f"upkeep issue 10 {APPLE} --to {seller.account}")
+        desk.fund({(buyer.account, t.CASH): 90_00})
+        eventually(lambda: desk.owed(seller.member, due=True))
+        desk.run(f"settle {obligation}")
+    holds = fate in ("stands", "granted")
+    seller.send("--again", 0 if holds else 3)
+    assert pending(seller) == ["B"] * holds
+
+
+def test_a_link_through_an_unreadable_correction_makes_no_second_trade(pair):
+    seller, _ = pair
+    sell(*pair, "A")
+    seller.send()
+    sell(*pair, "B", cash=900, link="A", isin=f"{APPLE[:-1]}6")
+    seller.send(status=3)
+    (seller.inbox / "B.xml").unlink()
+    sell(*pair, "C", cash=900, link="B")
+    assert seller.send(status=3) == {"A": "pending", "C": "refused"}
+
+
+def test_a_refused_link_to_settle_after_another_is_no_correction_of_that(pair):
+    seller, _ = pair
+    sell(*pair, "A")
+    sell(*pair, "B", 5, 5, link="A")
+    file = seller.inbox / "B.xml"
+    file.write_text(file.read_text().replace("<Lnkgs>", "<Lnkgs><PrcgPos><Cd>AFTE</Cd></PrcgPos>"))
+    assert seller.send(status=3) == {"A": "pending", "B": "refused"}
+
+
+def test_again_does_not_send_a_version_whose_earlier_one_was_sent_anew(pair):
+    seller, _ = pair
+    freeze(seller)
+    for cash in (90, 91):
+        sell(*pair, "A", cash=cash)
+        seller.send(status=3)
+    freeze(seller, False)
+    sell(*pair, "B")
+    for options in ("", "--again"):
+        seller.send(options, 3)
+        assert pending(seller) == ["B"]
+
+
+def test_again_does_not_reject_a_txid_whose_mended_version_was_accepted(pair):
+    seller, _ = pair
+    freeze(seller)
+    sell(*pair, "A")
+    seller.send(status=3)
+    freeze(seller, False)
+    sell(*pair, "A", cash=91, file="mended")
+    for options in ("", "--again"):
+        assert seller.send(options, 3)["mended"] == "pending"
+    assert rejected(seller) == set()
+
+
+def test_a_correction_takes_the_pending_amount_beside_its_original(pair):
+    seller, buyer = pair
+    buyer.instruct("P", "RECE", seller, 10, 900, common_id="X", day=NEXT_WEEK)
+    buyer.send()
+    sell(*pair, "A", common_id="X")
+    sell(*pair, "B", cash=901, common_id="X", link="A")
+    assert seller.send("--tolerance USD=1", 3) == {"A": "refused", "B": "matched"}
+
+
+def test_a_matched_trade_is_not_advised_as_rejected_after_the_journal_is_lost(desk, pair):
+    seller, buyer = pair
+    for reference in "AB":
+        sell(*pair, reference)
+    seller.send()
+    for side in desk.client.pending_sides(seller.member):
+        match(side, buyer)
+    seller.cancel("A", "DELI")
+    seller.send()
+    with contextlib.closing(readers.Postgres()) as postgres:
+        seller.database = postgres.create()
+        seller.news()
+        (seller.inbox / ".journal").unlink()
+        assert seller.send(status=3)["B"] == "duplicate_instruction"
+        assert [it for it in seller.news() if it.startswith("B")] == []
 
 
 def test_the_results_follow_a_request_that_waited(desk, pair, waive):

@@ -1,11 +1,13 @@
 """A careless back office works a folder at random, and each run is checked against the ledger.
 
-1. A trade has at most one live side that no accepted request has given up.
-2. Nothing that is superseded or removed is newly signed.
+1. A trade has at most one live side that no accepted request has given up, and gets no
+   other once that request is withdrawn.
+2. Nothing that is superseded or removed is newly signed, nor a request that has been accepted.
 3. Other names for the files give the same live terms.
 4. A second plain run sends nothing.
 5. Each new request for a live side is sent, and lifts no stop.
-6. Each `TxId` is answered, and the exit status and `now` agree with the ledger.
+6. Each `TxId` is answered, and the exit status and `now` agree with the ledger. An old file
+   gets no accepted `TxId` rejected.
 7. Instructions that are not ambiguous all go, identical ones too.
 8. A journal that release 0.4.0 has finished sends nothing.
 
@@ -24,6 +26,7 @@ from dataclasses import dataclass, field
 import tallyrun as t
 from devnet import eventually
 from folders import freeze, marks, match, offices, rejected, sell, signed
+from iso import APPLE
 from test_old_journals import desk, old_release  # noqa: F401
 
 FIRST_SEED = int(os.environ.get("FOLDER_SEED", 0))
@@ -39,6 +42,10 @@ class Message:
     files: list[str] = field(default_factory=list)
     is_seen: bool = False
     """It was in the folder during a run that finished."""
+    is_copied: bool = False
+    """Since the last run that finished."""
+    is_readable: bool = True
+    is_accepted: bool = False
 
 
 @dataclass(eq=False)
@@ -64,7 +71,10 @@ class Day:
         self.story = [f"seed {seed}"]
         self.trades, self.accepted, self.matched, self.given_up = [], {}, {}, set()
         self.is_frozen, self.has_finished, self.was_killed = False, True, False
+        # By `TxId`, the names of removed requests: before a run has finished, and after.
+        self.vacated, self.vacant = {}, {}
         self.start = time.time()
+        self.answers = set()
         self.counts = collections.Counter()
 
     def require(self, number, holds, *details):
@@ -72,16 +82,18 @@ class Day:
         assert holds, "\n".join([*self.story, f"property {number} is broken: {details}"])
 
     def new_name(self, message):
-        message.files.append(f"{self.naming.randrange(10**9)}")
+        used = not message.cash and self.vacant.pop(message.reference, None)
+        message.files.append(used or f"{self.naming.randrange(10**9)}")
         return message.files[-1]
 
-    def instruct(self, trade, reference="", cash=0, link=""):
+    def instruct(self, trade, reference="", cash=0, link="", isin=APPLE):
         reference = reference or f"T{self.trades.index(trade)}-{len(trade.messages)}"
         message = Message(reference, cash or 1_000 * trade.number + len(trade.messages))
+        message.is_readable = isin == APPLE
         trade.messages.append(message)
         day = time.strftime("%F", time.gmtime(self.start + 86_400 * (1 + trade.number)))
         options = {"day": day, "common_id": trade.common_id, "file": self.new_name(message)}
-        sell(*self.pair, reference, trade.number, message.cash, link, **options)
+        sell(*self.pair, reference, trade.number, message.cash, link, isin=isin, **options)
         self.story.append(f"{message}, common id {trade.common_id!r}, link {link!r}")
 
     def begin_a_trade(self):
@@ -92,43 +104,57 @@ class Day:
 
     def act(self):
         deeds = "new new correct correct cancel cancel resend resend mend copy remove freeze"
-        deed = self.chance.choice(deeds.split())
+        deed = self.chance.choice([*deeds.split(), "garble", "archive", "restore"])
         trade = self.chance.choice(self.trades[-3:] or [None])
         if deed == "freeze":
             self.is_frozen = not self.is_frozen
             freeze(self.seller, self.is_frozen)
             self.story.append(f"frozen: {self.is_frozen}")
+        elif deed == "restore":
+            for path in self.inbox.iterdir():
+                path.touch()
+            self.story.append(deed)
+        elif deed == "archive":
+            for trade in self.trades:
+                for message in trade.messages:
+                    if message.is_seen and message.files and not message.cash:
+                        self.move_a_file(trade, message, "remove")
         elif deed == "new" or not trade or trade.is_closed:
             if len(self.trades) < 25:
                 self.begin_a_trade()
         elif deed == "correct":
             self.instruct(trade, link=trade.last.reference)
+        elif deed == "garble":
+            self.instruct(trade, link=trade.last.reference, isin=f"{APPLE[:-1]}6")
         elif deed == "cancel":
             self.cancel(trade, trade.last.reference)
         elif deed in ("copy", "remove"):
-            self.move_a_file(trade, deed)
+            self.move_a_file(trade, self.chance.choice(trade.messages), deed)
         elif self.has_finished and all(it.is_seen for it in trade.messages) and self.is_new(trade):
             if deed == "mend":
                 self.instruct(trade, trade.last.reference)
             else:
-                self.instruct(trade, cash=self.chance.choice([0, trade.last.cash]))
+                amounts = [0, *(it.cash for it in trade.messages if it.cash and it.is_readable)]
+                self.instruct(trade, cash=self.chance.choice(amounts))
 
     def cancel(self, trade, reference):
         trade.messages.append(message := Message(reference, None))
         self.seller.cancel(reference, "DELI", file=self.new_name(message))
         self.story.append(str(message))
 
-    def move_a_file(self, trade, deed):
-        message = self.chance.choice(trade.messages)
+    def move_a_file(self, trade, message, deed):
         paths = [self.inbox / f"{it}.xml" for it in message.files]
         if deed == "remove":
             for path in paths:
                 path.unlink()
+                if not message.cash:
+                    self.vacated[message.reference] = path.stem
             message.files.clear()
             # A later message could not be linked to the earlier ones through this one.
-            trade.is_closed = not message.is_seen
+            trade.is_closed |= not message.is_seen
         elif paths and message.cash:
             (self.inbox / f"{self.new_name(message)}.xml").write_bytes(paths[0].read_bytes())
+            message.is_copied = True
         self.story.append(f"{deed} {message}")
 
     def act_by_hand(self):
@@ -205,9 +231,18 @@ class Day:
             marks(self.seller),
             {*self.pending(), *self.matched},
         )
+        for path in self.seller.outbox.glob("*.xml"):
+            path.unlink()
         status = self.fail(fault, options) if fault else self.finish(options)
         for entry in self.signed()[earlier:]:
             self.require(2, self.may_sign(entry), entry)
+            self.require(1, not self.doubles(entry), entry)
+        for kind, reference in rejected(self.seller):
+            self.answers.add((kind, reference))
+            if kind == "sese.024" and reference in self.accepted:
+                own_messages = (it for it in self.trade_of(reference).messages if it.cash)
+                is_news = any(it.reference == reference and it.is_copied for it in own_messages)
+                self.require(6, is_news, "a rejection of", reference)
         for obligation, mark in marks(self.seller).items():
             if own[obligation] == t.Mark.STOPPED:
                 self.require(5, mark == t.Mark.STOPPED, "a stop was lifted")
@@ -219,6 +254,15 @@ class Day:
             self.finish()
             self.require(4, self.signed() == before)
             self.was_killed = False
+            self.vacant |= self.vacated
+            self.vacated.clear()
+
+    def doubles(self, entry):
+        """Whether it is a new side beside one that can settle, and that the member still wants."""
+        trade, own = self.trade_of(entry.reference), self.live_terms()[1]
+        if trade.common_id or not isinstance(entry.transaction, t.DatedInstruction):
+            return False
+        return any(own.get(it.reference) == t.Mark.NONE for it in trade.messages)
 
     def may_sign(self, entry):
         trade = self.trade_of(entry.reference)
@@ -228,7 +272,7 @@ class Day:
             named = (
                 own.index(self.accepted[entry.reference]) if entry.reference in self.accepted else 0
             )
-            return any(it.files and not it.cash for it in own[named:])
+            return any(it.files and not it.cash and not it.is_accepted for it in own[named:])
         [message] = (it for it in own if it.cash == entry.transaction.instruction.cash // 100)
         later = [it for it in messages[messages.index(message) + 1 :] if it.files or it.is_seen]
         is_withdrawn = any(it in own for it in later) and entry.transaction.dated.revision == 0
@@ -240,23 +284,29 @@ class Day:
         has_failed = any(row["result"] not in ACCEPTED for row in rows)
         self.require(6, status == 3 * has_failed, status)
         rows = {row["file"].removesuffix(".xml"): row for row in rows}
-        answers, (pending, own) = rejected(self.seller), self.live_terms()
-        for message in (it for trade in self.trades for it in trade.messages):
+        pending, own = self.live_terms()
+        for message in (it for trade in self.trades for it in reversed(trade.messages)):
             reference = message.reference
             if message.cash and pending.get(reference) == 100 * message.cash:
                 self.accepted[reference] = message
             for row in map(rows.get, message.files):
                 if row["result"] == "refused":
                     kind = "sese.024" if message.cash else "sese.027"
-                    self.require(6, (kind, reference) in answers, row)
+                    self.require(
+                        6, (kind, reference) in self.answers or self.is_outdone(message), row
+                    )
                 elif row["result"] in ACCEPTED and message.cash:
                     self.accepted[reference] = message
                     self.require(6, (row["now"] == "pending") == (reference in pending), row)
                     self.require(6, (row["now"] == "matched") == (reference in own), row)
                 elif row["result"] in ACCEPTED:
+                    message.is_accepted = True
                     words = {None: "done", t.Mark.NONE: "withdrawn"}
                     self.require(6, row["now"] == words.get(own.get(reference), "pending"), row)
         self.given_up |= {reference for reference, mark in own.items() if mark != t.Mark.NONE}
+
+    def is_outdone(self, message):
+        return message.cash and self.accepted.get(message.reference, message) is not message
 
     def check_trades(self, were_live, options):
         pending, own = self.live_terms()
@@ -269,7 +319,7 @@ class Day:
                     is_unmarked = own.get(it.reference) == t.Mark.NONE
                     self.require(5, it.reference not in pending and not is_unmarked, it)
             newest = trade.messages[-1]
-            is_due = options or not (newest.is_seen or self.was_killed)
+            is_due = newest.is_readable and (options or not (newest.is_seen or self.was_killed))
             # A cancelled one may have used up the common id, even if no run has reported it.
             is_alone = all(
                 it.reference == newest.reference
@@ -280,6 +330,7 @@ class Day:
                 self.require(7, self.accepted.get(newest.reference) is newest, newest)
             for it in trade.messages:
                 it.is_seen |= bool(it.files)
+                it.is_copied = False
 
 
 def test_a_folder_that_is_worked_at_random_signs_only_what_is_meant(desk):  # noqa: F811

@@ -85,11 +85,25 @@ def test_a_finished_folder_sends_nothing_and_its_doubles_can_each_be_cancelled(o
     assert pending(seller) == ["double", "later", "original", "resend"]
 
     for reference in ("original", "double", "amendment"):
-        seller.cancel(reference, "DELI")
+        seller.cancel(reference, "DELI", file=f"end-{reference}")
     sell(*pair, "twin", 5, 5)
     seller.send(status=3)
     assert pending(seller) == ["later", "resend", "twin"]
     assert list(marks(seller).values()) == [t.Mark.WAIVED]
+
+
+def test_a_run_that_took_several_lines_does_not_correct_itself(old_release, desk):
+    seller, _ = pair = offices(desk, 1, 2)
+    for number in range(10_000):
+        (seller.inbox / f"M{number}.xml").touch()
+    sell(*pair, "A")
+    sell(*pair, "Z", cash=91)
+    freeze(seller)
+    with old_release():
+        seller.send(status=3)
+    freeze(seller, False)
+    seller.send("--again", 3)
+    assert pending(seller) == ["A", "Z"]
 
 
 def test_a_folder_whose_envelope_has_committed_unseen_or_was_never_signed(old_release, desk):

@@ -6,8 +6,8 @@ State: fixed
 
 **Cause.** Any earlier success made a request a repeat.
 
-**Fix.** Each new request is sent while the trade is owed. A sese.020 has no id, so a waiver's file that is written anew counts as new too, even with the same name and bytes.
+**Fix.** Each new request is sent while the trade is owed. A sese.020 has no id, so at first a file with another time counted as new too. That caused [FI26](fi26-a-restored-folder-cancelled-again.md), and such a file is now refused.
 
 **Tests.** In `tests/test_folder.py`, `test_a_second_request_after_a_withdrawal_is_sent_and_the_first_is_not`. It fails on 0.4.0.
 
-**Cost.** A folder that is copied without its files' times sends its waiting requests again, also one that was withdrawn by hand and whose file is still there.
+**Cost.** A second request needs another name, unless a run has found the first one gone.

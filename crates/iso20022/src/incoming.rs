@@ -54,6 +54,8 @@ pub struct Reason {
 pub struct Refusal {
     /// If that much could be read.
     pub subject: Option<Subject>,
+    /// The `TxId`s that it was meant to correct. Its own correction may name only it.
+    pub earlier: Vec<Reference>,
     pub reason: Reason,
 }
 
@@ -69,7 +71,7 @@ impl Reason {
 
 impl From<Reason> for Refusal {
     fn from(reason: Reason) -> Self {
-        Self { subject: None, reason }
+        Self { subject: None, earlier: Vec::new(), reason }
     }
 }
 
@@ -80,7 +82,7 @@ impl Subject {
     }
 
     fn refused(self, reason: Reason) -> Refusal {
-        Refusal { subject: Some(self), reason }
+        Refusal { subject: Some(self), earlier: Vec::new(), reason }
     }
 }
 

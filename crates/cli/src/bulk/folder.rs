@@ -15,6 +15,7 @@ mod likeness;
 mod terms;
 mod tolerance;
 mod twins;
+mod waivers;
 
 use std::{
     collections::HashSet,
@@ -125,6 +126,10 @@ async fn take_and_send(
         journal.record(Event::Dropped)?;
     }
     take(abandoned(&journal.messages, arrivals), journal)?;
+    let gone = inbox::newly_gone(arrivals, &journal.messages);
+    if !gone.is_empty() {
+        journal.record(Event::Gone(gone))?;
+    }
     inbox::recall(arrivals, &journal.messages);
 
     let (run, session) = (Run(journal.messages.len()), payer.session);
@@ -146,16 +151,16 @@ async fn take_and_send(
     let (assets, (terms, names, tolerances)) = Assets::naming(session, resolve).await?;
     let vocabulary = &Vocabulary { names, assets };
     let amounts_to_take = tolerance::amounts(&terms, &tolerances, session).await?;
-    let instructor = Instructor { run, vocabulary, amounts_to_take };
-    let instructions = |if_blocked, arrivals: &[Arrival], journal: &Journal| {
+    let instructor = Instructor { run, session, vocabulary, amounts_to_take };
+    let instructions = async |if_blocked, arrivals: &[Arrival], journal: &Journal| {
         let due = undecided(run, &places, &terms, arrivals);
         if due.is_empty() {
-            return Vec::new();
+            return Ok(Vec::new());
         }
-        instructor.decide(&due, arrivals, &History::of(journal), if_blocked)
+        instructor.decide(&due, arrivals, &History::of(journal), if_blocked).await
     };
 
-    let messages = instructions(IfBlocked::Wait, arrivals, journal);
+    let messages = instructions(IfBlocked::Wait, arrivals, journal).await?;
     if args.again {
         journal.failed.iter().try_for_each(Results::remove)?;
     }
@@ -173,7 +178,7 @@ async fn take_and_send(
             return Ok(Some(stop));
         }
     }
-    let messages = instructions(IfBlocked::Refuse, arrivals, journal);
+    let messages = instructions(IfBlocked::Refuse, arrivals, journal).await?;
     send(messages, arrivals, journal, payer).await
 }
 
@@ -232,13 +237,9 @@ async fn write_results(
     first_unfinished: usize,
     session: &Session,
 ) -> Result<()> {
-    let is_there = |message: &Message| {
-        let found = arrivals.binary_search_by_key(&&message.file, |arrival| &arrival.file);
-        found.is_ok_and(|place| arrivals[place].content == message.content)
-    };
     let messages = history.messages.iter().enumerate().skip(first_unfinished);
     let gone = messages
-        .filter(|(_, message)| !message.is_dropped() && !is_there(message))
+        .filter(|(_, message)| !message.is_dropped() && !inbox::has(arrivals, message))
         .map(|(nth, message)| (&*message.file, Some(nth)));
     let rows =
         Vec::from_iter(gone.chain(arrivals.iter().map(|arrival| (&*arrival.file, arrival.latest))));

@@ -60,6 +60,7 @@ pub(crate) fn may_have_paid(file: &Path) -> bool {
                 | Event::Unsent(_)
                 | Event::Failed(_)
                 | Event::Taken(_)
+                | Event::Gone(_)
                 | Event::Dropped)
         )
     })
@@ -92,6 +93,8 @@ pub(crate) enum Event {
     Taken(Vec<Message>),
     /// Nor has any other these. The rows of the gap, or else all without a result, are no longer rows.
     Dropped,
+    /// Nor these. The files of the requests to cancel at these places were no longer in the folder.
+    Gone(Vec<usize>),
     Signed(#[serde(with = "hex")] Vec<u8>),
     Certified(Box<CertifiedResult>),
     Expired(Vec<ExpiryStatement>),
@@ -172,6 +175,8 @@ impl Log {
 pub(crate) struct Journal {
     log: Arc<Mutex<Log>>,
     pub messages: Vec<Message>,
+    /// How many of them the last line had.
+    just_taken: usize,
     /// The results of the rows from the first on, an envelope at a time.
     pub certified: Vec<CertifiedResult>,
     /// Where among those each round but the first begins, and the failed rows that it leaves out.
@@ -219,6 +224,7 @@ impl Journal {
             certified,
             later_rounds: Vec::new(),
             messages: Vec::new(),
+            just_taken: 0,
             confirmed: 0,
             confirmed_in: None,
             in_doubt: VecDeque::new(),
@@ -276,9 +282,14 @@ impl Journal {
     }
 
     fn apply(&mut self, event: Event) -> Result<()> {
+        let just_taken = std::mem::take(&mut self.just_taken);
         match event {
             Event::Begun { .. } => {}
-            Event::Taken(messages) => Message::append(&mut self.messages, messages),
+            Event::Taken(messages) => {
+                self.just_taken = messages.len();
+                Message::append(&mut self.messages, messages, just_taken);
+            }
+            Event::Gone(places) => Message::note_gone(&mut self.messages, &places)?,
             Event::Dropped => {
                 let (kept, count) = (self.certified_rows(), self.gap.take().unwrap_or(usize::MAX));
                 Message::drop_rows(&mut self.messages, kept, count);

@@ -52,8 +52,18 @@ impl Fields {
 
     /// Whether anything is at or below this path.
     pub(super) fn has(&self, path: &str) -> bool {
-        let mut rests = self.0.iter().filter_map(|field| field.path.strip_prefix(path));
-        rests.any(|rest| rest.is_empty() || rest.starts_with('/'))
+        self.peek(path).next().is_some()
+    }
+
+    /// The texts at or below this path, which are not taken.
+    pub(super) fn peek(&self, path: &str) -> impl Iterator<Item = &str> {
+        let is_within = move |field: &&Field| {
+            field
+                .path
+                .strip_prefix(path)
+                .is_some_and(|rest| rest.is_empty() || rest.starts_with('/'))
+        };
+        self.0.iter().filter(is_within).map(|field| &*field.text)
     }
 
     pub(super) fn all(&mut self, path: &str) -> Vec<Field> {

@@ -113,11 +113,22 @@ pub struct Payment {
 impl SettlementInstruction {
     pub(super) fn read(mut fields: Fields) -> Result<Self, Refusal> {
         let reference = fields.reference("TxId")?.ok_or_else(|| missing("TxId", "REFE"))?;
-        Self::read_the_rest(reference, fields)
-            .map_err(|reason| Subject::Instruction(reference).refused(reason))
+        let links = fields.all("Lnkgs/Ref/SctiesSttlmTxId");
+        // One that is to settle with another, or after it, is a trade of its own.
+        let corrects = fields.peek("Lnkgs/PrcgPos").all(|position| position == "INFO");
+        let links = links.iter().filter(|link| corrects && link.text != "NONREF");
+        let earlier = Vec::from_iter(links.filter_map(|link| link.text.parse().ok()));
+        Self::read_the_rest(reference, &earlier, fields).map_err(|reason| Refusal {
+            earlier,
+            ..Subject::Instruction(reference).refused(reason)
+        })
     }
 
-    fn read_the_rest(reference: Reference, mut fields: Fields) -> Result<Self, Reason> {
+    fn read_the_rest(
+        reference: Reference,
+        earlier: &[Reference],
+        mut fields: Fields,
+    ) -> Result<Self, Reason> {
         check_conditions(&mut fields)?;
         let (side, is_against_payment) = fields.movement("SttlmTpAndAddtlParams")?;
         let (quantity, is_face_amount) = quantity(&mut fields, "QtyAndAcctDtls")?;
@@ -125,18 +136,13 @@ impl SettlementInstruction {
             Side::Deliver => ["DlvrgSttlmPties", "RcvgSttlmPties"],
             Side::Receive => ["RcvgSttlmPties", "DlvrgSttlmPties"],
         };
-        let links = fields.all("Lnkgs/Ref/SctiesSttlmTxId");
         let whole = fields.code("SttlmParams/PrtlSttlmInd", &[("PART", false), ("NPAR", true)])?;
         let instruction = Self {
             reference,
             common_id: fields
                 .reference("SttlmTpAndAddtlParams/CmonId")?
                 .filter(|id| id.as_str() != "NONREF"),
-            earlier: links
-                .iter()
-                .filter(|link| link.text != "NONREF")
-                .filter_map(|link| link.text.parse().ok())
-                .collect(),
+            earlier: earlier.into(),
             side,
             trade_date: trade_date(&mut fields, "TradDtls")?,
             settlement: settlement(&mut fields, "TradDtls")?,

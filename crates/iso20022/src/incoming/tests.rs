@@ -76,7 +76,7 @@ fn what_is_wrong_or_would_not_be_honoured_is_refused_by_its_path() {
         (SALE.replace("03-02", "02-28"), "DDAT", "before the trade date"),
         (SALE.replace("<Dt>2027-03-02</Dt>", "<DtTm>2027-03-02T10:00:00</DtTm>"), "DDAT", "zone"),
     ] {
-        let Refusal { subject, reason } = parse(&form).expect_err(&form);
+        let Refusal { subject, reason, .. } = parse(&form).expect_err(&form);
         assert_eq!(subject.unwrap().reference().as_str(), "A-1");
         assert!(reason.code == code && reason.text.contains(words), "{reason:?}");
     }

@@ -100,6 +100,12 @@ impl Source<'_> {
         let any = format!("ANY ($${{{ids}}}$$::bytea[])");
         let open = format!("(side.id = {any} OR side.obligation = {any})");
         // An instruction that was merely sent twice must not be reported as rejected, whatever the second failed of.
+        // A folder that has lost its journal may number identical trades anew, so a repeat may have its twin's id.
+        let is_renumbered = "side.status = 'duplicate_instruction'
+             AND (kept.reference, kept.account, kept.counterparty, kept.side, kept.asset)
+               = (side.reference, side.account, side.counterparty, side.side, side.asset)
+             AND (kept.quantity, kept.currency, kept.cash, kept.settle_at)
+               = (side.quantity, side.currency, side.cash, side.settle_at)";
         let new = format!(
             "side.height >= {first} AND (side.id IS NOT NULL OR NOT EXISTS (
                  SELECT FROM written_dated_instructions AS kept
@@ -107,6 +113,10 @@ impl Source<'_> {
                    AND (side.status = 'duplicate_instruction'
                         OR (kept.counterparty, kept.revision) = (side.counterparty, side.revision)
                            AND (kept.height, kept.index) < (side.height, side.index))
+                 UNION ALL
+                 SELECT FROM written_dated_instructions AS kept WHERE {is_renumbered}
+                 UNION ALL
+                 SELECT FROM ({INHERITED_SIDES}) AS kept WHERE {is_renumbered}
                  UNION ALL
                  SELECT FROM ({INHERITED_SIDES}) AS kept
                  WHERE (kept.trade, kept.member, kept.counterparty, kept.reference)

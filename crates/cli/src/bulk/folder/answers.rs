@@ -1,10 +1,13 @@
 //! The rejections that `--out` gets: those of which the member's export will never tell.
 
-use std::{collections::HashMap, path::Path};
+use std::{
+    collections::{HashMap, HashSet},
+    path::Path,
+};
 
 use anyhow::Result;
 use tallyrun_iso20022::{
-    incoming::Reason,
+    incoming::{Reason, Subject},
     outgoing::{self, Outbox},
 };
 use tallyrun_protocol::Outcome;
@@ -13,8 +16,17 @@ use super::history::{Decision, History};
 
 pub(super) fn write(history: &History, out: &Path) -> Result<()> {
     let messages = history.messages;
+    let accepted = (0..messages.len()).filter(|&nth| history.has_succeeded(nth));
+    let accepted: HashSet<_> = accepted.filter_map(|nth| messages[nth].subject).collect();
+    // An answer names only the `TxId`. One for a file that was merely left would be taken for its mended version's.
+    let is_left_over = |nth: usize| match messages[nth].subject {
+        Some(subject @ Subject::Instruction(_)) => {
+            history.age(nth) < messages[nth].run() && accepted.contains(&subject)
+        }
+        _ => false,
+    };
     tell("refusals", messages.len(), history, out, |nth| match &messages[nth].decision {
-        Decision::Refused(reason) => Some(reason.clone()),
+        Decision::Refused(reason) if !is_left_over(nth) => Some(reason.clone()),
         _ => None,
     })?;
 

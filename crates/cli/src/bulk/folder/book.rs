@@ -29,6 +29,8 @@ pub(super) struct Book {
     counted: HashMap<Slot, u64>,
     /// By `TxId`: the place of the last request to cancel that the ledger has accepted.
     given_up: HashMap<Reference, usize>,
+    /// Those of them that the request itself has ended.
+    ended: HashSet<Reference>,
 }
 
 #[derive(Clone, Copy)]
@@ -59,6 +61,9 @@ impl Book {
                     if message.entry().is_some() && history.has_succeeded(nth) =>
                 {
                     book.given_up.insert(reference, nth);
+                    if history.outcome(nth) != Some(Outcome::Pending) {
+                        book.ended.insert(reference);
+                    }
                 }
                 _ => {}
             }
@@ -82,10 +87,10 @@ impl Book {
         self.given_up.get(&reference).copied()
     }
 
-    /// Its slot, if it was accepted, and has been neither replaced nor given up.
+    /// Its slot, if it was accepted, and has been neither replaced nor ended by a request.
     pub(super) fn live(&self, reference: Reference) -> Option<Slot> {
         let side = &self.latest(reference)?.side;
-        (self.holder(side) == Some(reference) && self.given_up(reference).is_none())
+        (self.holder(side) == Some(reference) && !self.ended.contains(&reference))
             .then(|| slot(side))
     }
 

@@ -2,11 +2,13 @@
 //!
 //! Which of the two applies, and whether the member has stopped the trade, is what f+1 validators agree on.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use anyhow::{Context, Result};
-use tallyrun_iso20022::incoming::{CancellationRequest, Reason};
-use tallyrun_protocol::{Entry, Instruction, NewMark, Obligation, Outcome, Transaction, Waiver};
+use tallyrun_iso20022::incoming::{CancellationRequest, Reason, Subject};
+use tallyrun_protocol::{
+    Entry, Instruction, Mark, NewMark, Obligation, Outcome, Transaction, Waiver,
+};
 
 use super::{
     book::Book,
@@ -26,6 +28,8 @@ enum Try {
     Asked,
     /// The last was overtaken, by the match or by a part's settlement.
     IfStillOwed,
+    /// Only its file's time is new. That may be a second request or a copied folder, so it is never sent.
+    InDoubt,
 }
 
 pub(super) async fn decide(
@@ -35,16 +39,26 @@ pub(super) async fn decide(
     vocabulary: &Vocabulary,
     session: &Session,
 ) -> Result<Vec<Message>> {
+    let requests = history.messages.iter().enumerate().filter(|(nth, message)| {
+        matches!(message.subject, Some(Subject::Cancellation(_))) && history.has_succeeded(*nth)
+    });
+    let accepted: HashSet<_> = requests.map(|(_, message)| message.identity()).collect();
+    let is_retried = |nth: usize| again && !accepted.contains(&history.messages[nth].identity());
     let due = Vec::from_iter(arrivals.iter().filter_map(|arrival| {
         let request = arrival.request.as_ref().ok()?.cancellation()?;
-        Some((arrival, request, next_try(arrival, history, again)?))
+        Some((
+            arrival,
+            request,
+            next_try(arrival, history, arrival.latest.is_some_and(is_retried))?,
+        ))
     }));
     if due.is_empty() {
         return Ok(Vec::new());
     }
     let book = Book::of(history);
-    let targets = Vec::from_iter(due.iter().map(|(arrival, request, _)| {
-        let age = arrival.latest.map_or(run, |nth| history.age(nth));
+    let targets = Vec::from_iter(due.iter().map(|(arrival, request, next)| {
+        let age =
+            arrival.latest.filter(|_| *next != Try::InDoubt).map_or(run, |nth| history.age(nth));
         target(request, age, history, &book, vocabulary)
     }));
     let ids = Vec::from_iter(targets.iter().flatten().map(premises::obligation_of));
@@ -54,6 +68,8 @@ pub(super) async fn decide(
     let mut messages = Vec::new();
     let mut sent_now = HashMap::new();
     let mut waived = Vec::new();
+    // Those in doubt that would change something if they were new.
+    let mut doubtful = Vec::new();
     for ((arrival, request, next), target) in due.into_iter().zip(targets) {
         let reference = request.reference;
         let obligation = target.as_ref().ok().and_then(|it| owed.get(&premises::obligation_of(it)));
@@ -62,6 +78,15 @@ pub(super) async fn decide(
         }
         // While the trade is owed, an earlier waiver may have been taken back.
         let earlier = book.given_up(reference).filter(|_| obligation.is_none());
+        if next == Try::InDoubt {
+            let is_marked = |member| {
+                obligation.is_some_and(|owed| premises::mark_of(owed, member) != Mark::None)
+            };
+            if earlier.is_none() && target.is_ok_and(|it| !is_marked(it.member)) {
+                doubtful.push((arrival, reference));
+            }
+            continue;
+        }
         let decision = match (target, sent_now.get(&reference).copied().or(earlier)) {
             (Err(reason), _) => Decision::Refused(reason),
             (Ok(_), Some(nth)) => Decision::Repeats(nth),
@@ -74,21 +99,23 @@ pub(super) async fn decide(
         };
         messages.push(arrival.decided(decision, run));
     }
+    for (arrival, _) in doubtful.iter().filter(|(_, reference)| !sent_now.contains_key(reference)) {
+        let text = "it has the name and the bytes of an earlier request, and may be a copy of that; to cancel \
+                    the trade, put a request into a file of another name";
+        messages.push(arrival.decided(Decision::Refused(Reason::other(text)), run));
+    }
     twins::warn(&waived, &book, session).await;
     Ok(messages)
 }
 
-fn next_try(arrival: &Arrival, history: &History, again: bool) -> Option<Try> {
+fn next_try(arrival: &Arrival, history: &History, is_retried: bool) -> Option<Try> {
     let Some(nth) = arrival.latest else { return Some(Try::Asked) };
     match history.outcome(nth) {
         Some(Outcome::UnknownInstruction | Outcome::BadPart | Outcome::ObligationTaken) => {
             Some(Try::IfStillOwed)
         }
-        // A request has no id, so a second one may have the bytes and the name of the first.
-        Some(Outcome::Pending) => {
-            arrival.is_rewritten_since(&history.messages[nth]).then_some(Try::Asked)
-        }
-        _ => (again && !history.has_succeeded(nth)).then_some(Try::Asked),
+        _ if is_retried => Some(Try::Asked),
+        _ => arrival.is_rewritten_since(&history.messages[nth]).then_some(Try::InDoubt),
     }
 }
 

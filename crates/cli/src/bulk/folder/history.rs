@@ -2,13 +2,14 @@
 
 use std::{collections::HashMap, time::SystemTime};
 
+use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use tallyrun_iso20022::incoming::{Reason, Subject};
 use tallyrun_protocol::{
     DatedInstruction, Digest, Entry, Outcome, Reference, Timestamp, Transaction,
 };
 
-use super::likeness::Particulars;
+use super::{MESSAGES_PER_LINE, likeness::Particulars};
 use crate::bulk::{fates::Fate, journal::Journal};
 
 /// A run of `submit`, by how many messages the journal had before it.
@@ -18,7 +19,7 @@ pub(super) struct Run(pub usize);
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Message {
     pub(super) time: Timestamp,
-    /// Release 0.4.0 did not record it, so each of its lines counts as a run.
+    /// Release 0.4.0 did not record it, so each of its lines begins a run, unless it follows a full one.
     #[serde(default)]
     pub(super) run: Option<Run>,
     pub(super) file: String,
@@ -37,6 +38,9 @@ pub(crate) struct Message {
     /// When the file of a request to cancel was written.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) written: Option<SystemTime>,
+    /// The run that found that file gone. A request has no id, so this is what tells it from a later one.
+    #[serde(skip)]
+    pub(super) gone_by: Option<Run>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -52,10 +56,24 @@ pub(super) enum Decision {
 }
 
 impl Message {
-    /// Adds the messages of one line of the journal.
-    pub(crate) fn append(all: &mut Vec<Self>, line: Vec<Self>) {
-        let run = Some(Run(all.len()));
+    /// Adds the messages of one line of the journal. The line before it had `just_taken`.
+    pub(crate) fn append(all: &mut Vec<Self>, line: Vec<Self>, just_taken: usize) {
+        let continued = all.last().filter(|_| just_taken == MESSAGES_PER_LINE);
+        let run = Some(continued.map_or(Run(all.len()), Self::run));
         all.extend(line.into_iter().map(|message| Self { run: message.run.or(run), ..message }));
+    }
+
+    pub(crate) fn note_gone(all: &mut [Self], places: &[usize]) -> Result<()> {
+        let run = Some(Run(all.len()));
+        for &nth in places {
+            all.get_mut(nth).context("the journal names a message that it lacks")?.gone_by = run;
+        }
+        Ok(())
+    }
+
+    /// The same for all decisions on one message.
+    pub(super) fn identity(&self) -> (&str, Digest, Option<Run>) {
+        (&self.file, self.content, self.gone_by)
     }
 
     /// Drops up to `count` rows after the first `kept`, and the messages that repeat them.
@@ -134,12 +152,12 @@ impl<'a> History<'a> {
         let mut first_runs = HashMap::with_capacity(messages.len());
         let ages = messages.iter().map(|message| match message.decision {
             Decision::Dropped => message.run(),
-            _ => *first_runs.entry((&message.file, message.content)).or_insert(message.run()),
+            _ => *first_runs.entry(message.identity()).or_insert(message.run()),
         });
         Self { fates: fates.collect(), ages: ages.collect(), messages }
     }
 
-    /// The run that first decided on these bytes under this name.
+    /// The run that first decided on this message.
     pub(super) fn age(&self, nth: usize) -> Run {
         self.ages[nth]
     }

@@ -35,13 +35,15 @@ impl Arrival {
     pub(super) fn links(&self) -> &[Reference] {
         match &self.request {
             Ok(Request::Instruct(instruction)) => &instruction.earlier,
-            _ => &[],
+            Ok(Request::Cancel(_)) => &[],
+            Err(refusal) => &refusal.earlier,
         }
     }
 
+    /// Or copied, which looks the same.
     pub(super) fn is_rewritten_since(&self, request: &Message) -> bool {
         let taken = SystemTime::UNIX_EPOCH + Duration::from_millis(request.time.0 + 1);
-        request.written.map_or(self.written > taken, |written| written != self.written)
+        self.written > request.written.unwrap_or(taken)
     }
 
     pub(super) fn decided(&self, decision: Decision, run: Run) -> Message {
@@ -56,18 +58,37 @@ impl Arrival {
             refused_terms: None,
             links: self.links().into(),
             written: matches!(self.request, Ok(Request::Cancel(_))).then_some(self.written),
+            gone_by: None,
         }
     }
 }
 
 /// Brings each arrival's `latest` up to date.
 pub(super) fn recall(arrivals: &mut [Arrival], taken: &[Message]) {
-    let decided = taken.iter().zip(0..).filter(|(message, _)| !message.is_dropped());
+    let decided = taken
+        .iter()
+        .zip(0..)
+        .filter(|(message, _)| !message.is_dropped() && message.gone_by.is_none());
     let known: HashMap<_, _> =
         decided.map(|(message, nth)| ((&*message.file, message.content), nth)).collect();
     for arrival in arrivals {
         arrival.latest = known.get(&(&*arrival.file, arrival.content)).copied();
     }
+}
+
+pub(super) fn has(arrivals: &[Arrival], message: &Message) -> bool {
+    let found = arrivals.binary_search_by_key(&&message.file, |arrival| &arrival.file);
+    found.is_ok_and(|place| arrivals[place].content == message.content)
+}
+
+/// The places of the requests to cancel whose files have gone since the last run.
+pub(super) fn newly_gone(arrivals: &[Arrival], taken: &[Message]) -> Vec<usize> {
+    let has_gone = |message: &Message| {
+        matches!(message.subject, Some(Subject::Cancellation(_)))
+            && message.gone_by.is_none()
+            && !has(arrivals, message)
+    };
+    (0..taken.len()).filter(|&nth| has_gone(&taken[nth])).collect()
 }
 
 /// In the order of their names.

@@ -1,7 +1,11 @@
 //! Which instructions are signed: only a trade's newest, and only if there is no doubt that it is.
 
-use std::{collections::HashMap, hash::Hash};
+use std::{
+    collections::{HashMap, HashSet},
+    hash::Hash,
+};
 
+use anyhow::Result;
 use tallyrun_iso20022::incoming::{Reason, Request, SettlementInstruction};
 use tallyrun_protocol::{DatedInstruction, Digest, Entry, Outcome, Reference, Transaction};
 
@@ -12,11 +16,14 @@ use super::{
     intents::{Intents, Thread},
     likeness::{Particulars, Retry, Rivals},
     terms::{Due, Vocabulary},
+    waivers,
 };
+use crate::session::Session;
 
 /// What stays the same throughout a run.
 pub(super) struct Instructor<'a> {
     pub run: Run,
+    pub session: &'a Session,
     pub vocabulary: &'a Vocabulary,
     /// As [`super::tolerance::amounts`] gives them.
     pub amounts_to_take: HashMap<Digest, u64>,
@@ -46,13 +53,13 @@ struct Candidate<'a> {
 
 impl Instructor<'_> {
     /// A message for each that is due, but for those that wait.
-    pub(super) fn decide(
+    pub(super) async fn decide(
         &self,
-        due: &[Due],
+        due: &[Due<'_>],
         arrivals: &[Arrival],
-        history: &History,
+        history: &History<'_>,
         if_blocked: IfBlocked,
-    ) -> Vec<Message> {
+    ) -> Result<Vec<Message>> {
         let mut book = Book::of(history);
         let intents = Intents::of(history, arrivals, due, self.run);
         let mut decisions = Vec::from_iter(
@@ -74,9 +81,17 @@ impl Instructor<'_> {
         }
 
         let mut live = HashMap::<usize, Vec<(Reference, Slot)>>::new();
-        for thread in intents.threads() {
+        let trades: HashSet<_> = left.iter().map(|it| it.thread.trade).collect();
+        for thread in intents.threads().iter().filter(|thread| trades.contains(&thread.trade)) {
             if let Some(slot) = book.live(thread.reference) {
                 live.entry(thread.trade).or_default().push((thread.reference, slot));
+            }
+        }
+        if if_blocked == IfBlocked::Refuse {
+            let references = live.values().flatten().map(|&(reference, _)| reference);
+            let waived = waivers::holding(references, &book, history, self.session).await?;
+            for sides in live.values_mut() {
+                sides.retain(|(reference, _)| !waived.contains(reference));
             }
         }
         let mut left = left.iter().peekable();
@@ -94,7 +109,7 @@ impl Instructor<'_> {
             let message = decision.map(|decision| arrival.decided(decision, self.run));
             messages.extend(message.map(|message| message.with_terms(terms.as_ref().ok())));
         }
-        messages
+        Ok(messages)
     }
 
     /// Nothing, if this is what the member wants of its trade, and the ledger does not have it yet.
@@ -149,9 +164,10 @@ impl Instructor<'_> {
         if retries.is_empty() {
             return Vec::new();
         }
-        let by_id = |it: &&Candidate| Retry { terms: it.terms, since: it.thread.versions[0].age };
         // A message that was mended since is itself the correction.
-        let by_text = |it: &&Candidate| Retry { terms: it.terms, since: it.age };
+        let by_text =
+            |it: &&Candidate| Retry { terms: it.terms, since: it.age, trade: it.thread.trade };
+        let by_id = |it: &&Candidate| Retry { since: it.thread.versions[0].age, ..by_text(it) };
         let rivals = Rivals::of(intents, book);
         let resends = rivals.resends(&Vec::from_iter(retries.iter().map(by_id)));
         let corrections = rivals.corrections(&Vec::from_iter(retries.iter().map(by_text)));
@@ -213,8 +229,7 @@ impl<'a> Candidate<'a> {
     /// One that was meant as a correction must not become a second trade beside the first.
     fn blocked_by(&self, live: &[(Reference, Slot)]) -> Option<Reason> {
         let (other, _) = live.iter().find(|&&(_, slot)| Some(slot) != self.slot())?;
-        let remedy =
-            "cancel that, or if it has expired or is another trade, use a new TxId and no link";
+        let remedy = "cancel that, unless it has settled; if it has expired or is another trade, use a new TxId and no link";
         Some(Reason::new("INVL", format!("Lnkgs: this would not replace {other:?}; {remedy}")))
     }
 }

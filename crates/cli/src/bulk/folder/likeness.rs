@@ -58,11 +58,13 @@ pub(super) struct Retry {
     pub terms: Particulars,
     /// Only what came after this run can be an answer to its rejection.
     pub since: Run,
+    pub trade: usize,
 }
 
 struct Rival<'a> {
     file: &'a str,
     terms: Particulars,
+    trade: usize,
     /// Trades that began in one run are different trades.
     began: Run,
     /// The same, unless it was itself taken on a later try.
@@ -81,7 +83,14 @@ impl<'a> Rivals<'a> {
             let retried = accepted.filter(|sent| sent.run > thread.versions[0].age);
             let (came, is_accepted) = (retried.map_or(began, |sent| sent.run), accepted.is_some());
             rivals.extend(thread.versions.iter().filter_map(|version| {
-                Some(Rival { file: version.file, terms: version.terms?, began, came, is_accepted })
+                Some(Rival {
+                    file: version.file,
+                    terms: version.terms?,
+                    trade: thread.trade,
+                    began,
+                    came,
+                    is_accepted,
+                })
             }));
         }
         Self(rivals)
@@ -92,7 +101,7 @@ impl<'a> Rivals<'a> {
         later_and_alike(retries, &Vec::from_iter(&self.0), &[])
     }
 
-    /// The same for one that differs in one or two terms, unless that is the resend of another.
+    /// The same for one that differs in one or two terms, unless that is the resend of another trade.
     pub(super) fn corrections(&self, retries: &[Retry]) -> HashMap<Retry, &'a str> {
         let Some(earliest) = retries.iter().map(|retry| retry.since).min() else {
             return HashMap::new();
@@ -102,15 +111,37 @@ impl<'a> Rivals<'a> {
             let first = rejected.entry(rival.terms).or_insert(rival.began);
             *first = rival.began.min(*first);
         }
-        let rivals = Vec::from_iter(self.0.iter().filter(|rival| {
-            rival.came > earliest
-                && rejected.get(&rival.terms).is_none_or(|&first| first >= rival.began)
-        }));
-        if rivals.is_empty() {
-            return HashMap::new();
+        let later = self.0.iter().filter(|rival| rival.came > earliest);
+        let (resends, others): (Vec<_>, Vec<_>) = later.partition(|rival| {
+            rejected.get(&rival.terms).is_some_and(|&first| first < rival.began)
+        });
+        let mut found = self.of_any_version(retries, &resends);
+        if !others.is_empty() {
+            let pairs = (0..=NUMBERS).flat_map(|one| (0..one).map(move |other| [one, other]));
+            found.extend(pairs.flat_map(|ignored| later_and_alike(retries, &others, &ignored)));
         }
-        let pairs = (0..=NUMBERS).flat_map(|one| (0..one).map(move |other| [one, other]));
-        pairs.flat_map(|ignored| later_and_alike(retries, &rivals, &ignored)).collect()
+        found
+    }
+
+    /// For each retry that has one, the file of a later resend with terms that its own trade has had.
+    fn of_any_version(&self, retries: &[Retry], resends: &[&Rival<'a>]) -> HashMap<Retry, &'a str> {
+        let mut by_trade = HashMap::<usize, Vec<Particulars>>::new();
+        for rival in &self.0 {
+            by_trade.entry(rival.trade).or_default().push(rival.terms);
+        }
+        let versions = |&retry: &Retry| {
+            by_trade
+                .get(&retry.trade)
+                .into_iter()
+                .flatten()
+                .map(move |&terms| Retry { terms, ..retry })
+        };
+        let resent =
+            later_and_alike(&Vec::from_iter(retries.iter().flat_map(versions)), resends, &[]);
+        let find = |retry: &Retry| {
+            Some((*retry, *versions(retry).find_map(|version| resent.get(&version))?))
+        };
+        retries.iter().filter_map(find).collect()
     }
 }
 

@@ -33,27 +33,32 @@ pub(super) async fn amounts(
     tolerances: &HashMap<AssetId, u64>,
     session: &Session,
 ) -> Result<HashMap<Digest, u64>> {
-    let mut by_member = HashMap::<_, HashMap<Slot, &DatedInstruction>>::new();
+    let mut by_member = HashMap::<_, HashMap<Slot, Vec<&DatedInstruction>>>::new();
     for side in terms.iter().flatten().filter(|side| side.instruction.cash > 0) {
         if tolerances.contains_key(&side.dated.currency)
             && trade_id::common_id(&side.instruction.trade).is_some()
         {
-            by_member.entry(side.instruction.member).or_default().entry(slot(side)).or_insert(side);
+            by_member
+                .entry(side.instruction.member)
+                .or_default()
+                .entry(slot(side))
+                .or_default()
+                .push(side);
         }
     }
     let mut amounts = HashMap::new();
     for (member, own) in by_member {
-        let own_side = |other: &PendingSide| {
+        let own_sides = |other: &PendingSide| {
             let other = other.instruction;
-            own.get(&(member, other.member, other.trade)).filter(|own| {
+            own.get(&(member, other.member, other.trade)).into_iter().flatten().filter(move |own| {
                 let tolerance = tolerances[&own.dated.currency];
                 other.cash > 0 && own.instruction.cash.abs_diff(other.cash) <= tolerance
             })
         };
-        let (client, is_near) = (&session.client, |other: &_| own_side(other).is_some());
+        let (client, is_near) = (&session.client, |other: &_| own_sides(other).next().is_some());
         let near = client.agreed_pending_sides(member, Whose::Others, is_near, session.timeout);
         for other in near.await.context("cannot list the counterparties' amounts")? {
-            amounts.extend(own_side(&other).map(|own| (own.id(), other.instruction.cash)));
+            amounts.extend(own_sides(&other).map(|own| (own.id(), other.instruction.cash)));
         }
     }
     Ok(amounts)

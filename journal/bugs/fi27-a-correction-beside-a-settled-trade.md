@@ -1,0 +1,13 @@
+# FI27: A correction went beside a trade that had settled
+
+State: fixed
+
+**How it showed.** The tester of the fixes for files found it. A request to cancel was denied, since the trade settled. `--again` then instructed its correction.
+
+**Cause.** A waiver that had once been `pending` counted for good.
+
+**Fix.** It counts while f+1 validators agree that the mark stands, or if a certified notice says that the trade was waived or has lapsed.
+
+**Tests.** In `tests/test_folder.py`, `test_a_correction_of_a_matched_trade_goes_only_while_its_cancellation_holds`.
+
+**Cost.** One more read for such corrections, which are refused if the notice cannot be had. One that is sent while the request waits stays live if the original then settles.
