@@ -11,7 +11,7 @@ use serde::Serialize;
 use serde_json::json;
 use tallyrun_client::Listed;
 use tallyrun_protocol::{
-    Account, AccountId, Digest, DuePlace, Mark, Obligation,
+    Account, AccountId, CertifiedAccount, Digest, DuePlace, Mark, Obligation,
     api::{ListedObligation, ObligationFilter, PartyStatus},
 };
 
@@ -71,7 +71,7 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
     let due = (args.due || args.open).then_some(args.due);
     let mut filter = ObligationFilter { id: None, member, due, after: args.after };
     if args.funding {
-        let until = args.until.map(|date| date.block_time(&assets));
+        let until = args.until.map(SettlementDate::end);
         return funding::show(filter, until, &session, &assets, output).await;
     }
     let (mut listed, limit) = (Vec::new(), args.limit as usize);
@@ -152,10 +152,20 @@ pub(crate) async fn accounts(
     ids: impl Iterator<Item = AccountId>,
     session: &Session,
 ) -> Result<HashMap<AccountId, Account>> {
+    read_accounts(ids, session).await.map(by_id)
+}
+
+async fn read_accounts(
+    ids: impl Iterator<Item = AccountId>,
+    session: &Session,
+) -> Result<Vec<CertifiedAccount>> {
     let reads =
         stream::iter(BTreeSet::from_iter(ids)).map(|id| session.account(id)).buffer_unordered(64);
-    let reads: Vec<_> = reads.try_collect().await?;
-    Ok(reads.into_iter().filter_map(|read| Some((read.state.id, read.state.account?))).collect())
+    reads.try_collect().await
+}
+
+fn by_id(reads: Vec<CertifiedAccount>) -> HashMap<AccountId, Account> {
+    reads.into_iter().filter_map(|read| Some((read.state.id, read.state.account?))).collect()
 }
 
 pub(crate) fn name(obligation: &Obligation, assets: &Assets) -> String {

@@ -1,13 +1,15 @@
 //! What a member's accounts must have for all of its obligations up to a date to settle.
+//!
+//! The list is read before the balances, and trades may settle in between. The member's notices say which have.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use serde_json::json;
 use tallyrun_client::Listed;
 use tallyrun_protocol::{
-    AccountId, AssetId, Timestamp,
-    api::{ListedObligation, ObligationFilter},
+    AccountId, AssetId, Digest, Height, Obligation, PartyId, Timestamp, What,
+    api::{ListedObligation, ObligationFilter, PartyStatus},
 };
 
 use crate::{
@@ -23,6 +25,37 @@ struct Sums {
     gets: u128,
 }
 
+/// What remained of one obligation, from each of these heights on.
+type States = BTreeMap<Height, Option<Obligation>>;
+
+/// For each account, what it owed at the height of its balances.
+fn sum<'a>(
+    obligations: impl Iterator<Item = &'a States>,
+    heights: &HashMap<AccountId, Height>,
+) -> BTreeMap<(AccountId, AssetId), Sums> {
+    let mut sums = BTreeMap::<_, Sums>::new();
+    for states in obligations {
+        for (since, owed) in states.iter().filter_map(|(since, owed)| Some((since, owed.as_ref()?)))
+        {
+            let holds_at = |height: &Height| states.keys().rfind(|&it| it <= height) == Some(since);
+            for (side, asset, gain) in owed.gains(owed.remaining()) {
+                if heights.get(&side.account).is_some_and(holds_at) {
+                    let Sums { gives, gets } = sums.entry((side.account, asset)).or_default();
+                    let sum = if gain < 0 { gives } else { gets };
+                    *sum = sum.saturating_add(gain.unsigned_abs());
+                }
+            }
+        }
+    }
+    sums
+}
+
+async fn count_notices(member: PartyId, session: &Session) -> Result<u64> {
+    let parties = session.client.list::<Vec<PartyStatus>>("/v1/parties", session.timeout).await?;
+    let party = parties.list.get(member.0 as usize);
+    Ok(party.with_context(|| format!("member {member} is not listed"))?.notices)
+}
+
 pub(super) async fn show(
     mut filter: ObligationFilter,
     until: Option<Timestamp>,
@@ -32,23 +65,16 @@ pub(super) async fn show(
 ) -> Result<()> {
     let now = session.client.now();
     let until = until.unwrap_or(Timestamp((now.day() + 1) * Timestamp::DAY_MS - 1));
-    let mut sums = BTreeMap::<(AccountId, AssetId), Sums>::new();
-    let mut count = 0_u64;
+    let member = filter.member.expect("--funding requires a member");
+    let is_summed = move |owed: &Obligation| {
+        owed.settle_at <= until && filter.due.is_none_or(|due| due == owed.due_since.is_some())
+    };
+    let first_notice = count_notices(member, session).await?;
+    let mut states = HashMap::<Digest, States>::new();
     let height = loop {
         let Listed { height, list } = super::page(filter, session).await?;
-        for obligation in
-            list.iter().map(|listed| &listed.obligation).filter(|owed| owed.settle_at <= until)
-        {
-            count += 1;
-            let own = obligation
-                .gains(obligation.remaining())
-                .filter(|(side, ..)| Some(side.member) == filter.member);
-            for (side, asset, gain) in own {
-                let Sums { gives, gets } = sums.entry((side.account, asset)).or_default();
-                let sum = if gain < 0 { gives } else { gets };
-                *sum = sum.saturating_add(gain.unsigned_abs());
-            }
-        }
+        let summed = list.iter().map(|listed| listed.obligation).filter(is_summed);
+        states.extend(summed.map(|owed| (owed.id, States::from([(Height(0), Some(owed))]))));
         filter.after = list.last().map(|last| last.place);
         // A place is later than its date only if the trade matched late, which cannot be in the future.
         let is_past =
@@ -58,7 +84,26 @@ pub(super) async fn show(
         }
     };
 
-    let accounts = super::accounts(sums.keys().map(|&(account, _)| account), session).await?;
+    let sides = states.values().flat_map(States::values).flatten().flat_map(Obligation::sides);
+    let own = sides.filter(|side| side.member == member).map(|side| side.account);
+    let reads = super::read_accounts(own, session).await?;
+    let mut notices = session.client.notices(member, first_notice);
+    for _ in first_notice..count_notices(member, session).await? {
+        let certified = notices.next(session.timeout).await?;
+        for event in &certified.notice.events {
+            if let What::Obligation { change, obligation } = &event.what {
+                let is_owed = !change.ends(obligation) && is_summed(obligation);
+                let state = is_owed.then(|| Obligation::clone(obligation));
+                states.entry(obligation.id).or_default().insert(certified.height(), state);
+            }
+        }
+    }
+    let count =
+        states.values().filter(|it| it.values().next_back().is_some_and(Option::is_some)).count();
+    let heights = reads.iter().map(|read| (read.state.id, read.height())).collect();
+    let sums = sum(states.values(), &heights);
+
+    let accounts = super::by_id(reads);
     let mut rows = vec![["ACCOUNT", "GIVES", "GETS", "HAS", "NEEDS"].map(String::from)];
     let mut all = Vec::new();
     for ((account, asset), Sums { gives, gets }) in sums {

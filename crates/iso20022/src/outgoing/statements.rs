@@ -47,6 +47,8 @@ struct Posting {
     trade: Option<TradeId>,
     /// It tells the legs of one `settle` apart.
     obligation: Option<Digest>,
+    /// That obligation's, whose symbol need not be a currency's code.
+    currency: Option<AssetId>,
     asset: AssetId,
     amount: i128,
 }
@@ -138,9 +140,12 @@ impl Source<'_> {
         let columns = "account, height, index, (extract(epoch FROM time) * 1000)::bigint AS time, reference, trade, asset, amount";
         let condition = format!("account IN ({accounts}) AND time BETWEEN '{from}' AND '{until}'");
         let postings = format!(
-            "SELECT {columns}, NULL AS obligation FROM postings WHERE {condition} AND kind <> 'settle'
+            "SELECT {columns}, NULL AS obligation, NULL::bigint AS currency
+             FROM postings WHERE {condition} AND kind <> 'settle'
              UNION ALL
-             SELECT {columns}, encode(obligation, 'hex') FROM leg_postings WHERE {condition}
+             SELECT {columns}, encode(obligation, 'hex'),
+                    (SELECT currency FROM written_obligations WHERE id = obligation)
+             FROM leg_postings WHERE {condition}
              ORDER BY account, asset, height, index, amount DESC"
         );
         Ok((self.export.rows(&holdings).await?, self.export.rows(&postings).await?))
@@ -227,15 +232,16 @@ impl Statement<'_> {
 
     fn lines<'a>(&self, closing: &[Holding], postings: &'a [Posting]) -> Vec<Line<'a>> {
         let leg = |posting: &'a Posting| (posting.height, posting.index, &posting.obligation);
-        let (securities, cash): (Vec<_>, Vec<_>) =
-            postings.iter().partition(|posting| self.directory.is_security(posting.asset));
-        let cash: HashMap<_, _> = cash.into_iter().map(|posting| (leg(posting), posting)).collect();
+        let is_security = |posting: &&Posting| self.directory.is_security(posting.asset);
+        let cash = postings.iter().filter(|it| it.currency == Some(it.asset) || !is_security(it));
+        let cash: HashMap<_, _> = cash.map(|posting| (leg(posting), posting)).collect();
         let mut balances: HashMap<_, _> =
             closing.iter().map(|holding| (holding.asset, holding.amount)).collect();
         let mut lines = Vec::new();
-        for posting in securities.into_iter().rev() {
+        for posting in postings.iter().filter(is_security).rev() {
             let balance = balances.entry(posting.asset).or_default();
-            lines.push(Line { posting, cash: cash.get(&leg(posting)).copied(), balance: *balance });
+            let cash = cash.get(&leg(posting)).copied().filter(|cash| cash.asset != posting.asset);
+            lines.push(Line { posting, cash, balance: *balance });
             *balance -= posting.amount;
         }
         lines.reverse();

@@ -1,0 +1,73 @@
+"""What a member is told that it needs, and what it is told that it was paid."""
+
+import contextlib
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import readers
+import tallyrun as t
+from desk import ISSUER, VENUE, in_seconds, open_desk
+from devnet import eventually
+from folders import offices
+from iso import APPLE, NEXT_WEEK
+
+
+@pytest.fixture(scope="module")
+def desk(tmp_path_factory):
+    with open_desk(tmp_path_factory.mktemp("network"), "--no-settler") as desk:
+        desk.run(f"upkeep create-asset {APPLE} --issuer {ISSUER}")
+        yield desk
+
+
+def agree(seller, buyer, terms):
+    desk = seller.desk
+    for side, own, other in [("deliver", seller, buyer), ("receive", buyer, seller)]:
+        sides = f"--account {own.account} --counterparty {other.member}"
+        desk.run(f"instruct {side} {terms} --trade T@{desk.date} {sides}")
+
+
+def test_funding_until_a_date_has_all_of_that_day(desk):
+    agree(*offices(desk, 1, 2), f"1 {APPLE} --cash 5 --settle-on {NEXT_WEEK}T23:00:00Z")
+    funding = desk.json(f"obligations 2 --funding --until {NEXT_WEEK}")["funding"]
+    assert [it["needs"] for it in funding] == ["500", "0"]
+
+
+def test_funding_names_the_same_need_while_trades_settle(desk):
+    seller, buyer = offices(desk, 3, 4)
+    count = 100
+    desk.run(f"upkeep issue {count - 1} {APPLE} --to {seller.account}")
+    desk.fund({(buyer.account, t.CASH): 100 * count})
+    for side, own, other in [("DELI", seller, buyer), ("RECE", buyer, seller)]:
+        for number in range(count):
+            own.instruct(f"T{number}", side, other, 1, 1)
+        own.send()
+    eventually(lambda: len(desk.owed(seller.member, due=True)) == count)
+
+    def settle():
+        for owed in desk.owed(seller.member)[1:]:
+            desk.send([t.Settle((t.Leg(owed.id, 0),))], VENUE)
+
+    with ThreadPoolExecutor(1) as thread:
+        settling, is_done = thread.submit(settle), False
+        while not is_done:
+            is_done = settling.done()
+            funding = desk.json(f"obligations {seller.member} --funding")["funding"]
+            assert [it["needs"] for it in funding] == ["0", "1"]
+        settling.result()
+
+
+def test_a_statement_names_the_cash_of_a_currency_without_a_code(desk):
+    seller, buyer = offices(desk, 5, 6)
+    desk.run(f"upkeep create-asset USDC --issuer {ISSUER} --decimals 2")
+    desk.run(f"upkeep issue 90 USDC --to {buyer.account}")
+    desk.run(f"upkeep issue 10 {APPLE} --to {seller.account}")
+    agree(seller, buyer, f"10 {APPLE} --cash 89.99 --currency USDC --settle-on {in_seconds(0)}")
+    [owed] = eventually(lambda: desk.owed(seller.member, due=True))
+    desk.run(f"settle {owed.id.hex()}")
+    with contextlib.closing(readers.Postgres()) as postgres:
+        seller.database = postgres.create()
+        _, (_, report) = seller.collect(f"statements --account {seller.account} --from 2020-01-01")
+    shares, coins = (it.tx[-1].tx_dtls for it in report.fin_instrm_dtls)
+    assert (shares.pmt.value, shares.tx_addtl_dtls) == ("APMT", "CRDT 89.99 USDC")
+    assert coins.tx_addtl_dtls is None
