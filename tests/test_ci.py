@@ -2,7 +2,9 @@
 
 import os
 import re
+import runpy
 import subprocess
+import tomllib
 
 import pytest
 
@@ -90,3 +92,28 @@ def test_ci_leaves_out_no_check_on_a_machine_that_can_run_it():
 def test_a_pattern_that_matches_no_scenario_is_no_success():
     done = subprocess.run([ROOT / ".ci/all-scenarios", "misspelt"], capture_output=True, text=True)
     assert done.returncode == 2 and "no run matches" in done.stderr
+
+
+@pytest.mark.parametrize(
+    ("status", "output", "named"),
+    [
+        (1, "BUG: a receipt moved\nmore", None),
+        (0, "OK", "known issue X1 no longer shows"),
+        (1, "BUG: something else", "another reason: BUG: something else"),
+        (1, "    print('a receipt moved')\nNameError", "another reason: NameError"),
+        (2, "BUG: a receipt moved\nCOULD NOT RUN", "another reason: COULD NOT RUN"),
+    ],
+)
+def test_an_open_bugs_script_must_fail_and_for_its_own_reason(status, output, named):
+    runner = runpy.run_path(str(ROOT / "tests/known-bugs/run"))
+    fault = runner["fault"](runner["Case"]("X1", "x1.py", "a receipt moved"), status, output)
+    assert named in fault if named else fault is None
+
+
+def test_each_open_bugs_script_is_run_and_is_among_the_known_issues():
+    folder = ROOT / "tests/known-bugs"
+    listed = tomllib.loads((folder / "expected.toml").read_text())
+    scripts = {it.name for it in folder.glob("*.py") if re.match(r"[a-z]+\d+_", it.name)}
+    assert {case["script"] for case in listed.values()} == scripts
+    known = (ROOT / "docs/known-issues.md").read_text()
+    assert [id for id in listed if f"[{id.rstrip('b')}]" not in known] == []
