@@ -39,6 +39,7 @@ does not have was measured on one of those.
 | [Junk in a lane](junk.md) | A lane may carry only as many bytes as its paid ones have earned. |
 | [Epochs](epochs.md) | To change the validators, a fresh core goes on from a closing block as if that were a genesis. |
 | [Disks in doubt](disks-in-doubt.md) | A date and a file's time of birth tell a backup from a restart, at the price of an operator's word after a long outage of nearly all. |
+| [Young images and retired keys](young-images-and-retired-keys.md) | No rule can tell them from the originals, so both stay limits. |
 | [Retired keys](retired-keys.md) | An epoch that has ended is proven by hashes alone, along a skip list of checkpoints. |
 | [What a reader remembers](readers-memory.md) | One type holds the ends of epochs and the highest height, and only a trusted checkpoint overrules it. |
 | [Catching up in an ended epoch](ended-epochs.md) | A node walks down from the closing block by hashes, keeps an id for each page, and fetches the pages again. |
@@ -85,6 +86,7 @@ does not have was measured on one of those.
 | [Obligations](obligations.md) | A dated trade is a debt that one transaction settles in sets, and two rounds of attacks gave the rules their shape. |
 | [Files and keys](files-and-keys.md) | One reader takes what spreadsheets save, a bulk file is checked into a spool, and one thread for each key calls a token. |
 | [ISO 20022](iso20022.md) | A folder's journal records each decision, both sides hash their way to one trade id, and what is not understood is refused. |
+| [One rule for a folder](folder-rule.md) | Only a trade's newest message is signed, and what is ambiguous is refused. |
 | [The settler](settler.md) | It is a client that keeps nothing, rations scarce funds over the whole day, sends through every lane, and values nets at a median price so that no member collects only its gains. |
 | [What a result lists](what-a-result-lists.md) | One function says what a transaction moves, and notices will list what a `settle` has moved. |
 | [The state](state.md) | Accounts are fixed records that are hashed in SIMD batches, and a snapshot copies only what changes. |

@@ -255,3 +255,137 @@ The table has the worst first. The number in an id only counts, and its letter s
 | [O40](o40-the-checks-own-delays.md) | The check from outside blamed a validator for its own delays | fixed |
 | [F6](f6-kind-figures.md) | Three of the lab's checks were kinder than their names | fixed |
 | [K20](k20-slow-results.md) | Results take more than 2 s while a third are silent or lie | **open** |
+
+## Found in release 0.4.0, and in its fixes
+
+The letters of these ids name the part that was being tested.
+
+| Bug | What went wrong | State |
+|---|---|---|
+| [CL1](cl1-fork-crashes.md) | A forked Python process can crash or hang | open |
+| [CL2](cl2-blocking-client-fork.md) | An unused `BlockingClient` hangs after a fork | open |
+| [CL3](cl3-envelope-without-a-verdict.md) | Python signs envelopes that never get a verdict | fixed |
+| [CL4](cl4-closed-client-spins.md) | Closing a Python client during a call makes the program spin | open |
+| [CL5](cl5-lookup-through-slow-proxy.md) | `lookup` gets no answer through a proxy that is slow to connect | open |
+| [CL6](cl6-second-side-skipped.md) | In an overload, a client can skip a valid second side until it expires | open |
+| [CL7](cl7-hsm-after-fork.md) | A forked process cannot open a hardware module | open |
+| [CL8](cl8-outbox-threads.md) | Java's `Outbox` takes a thread for each payment | open |
+| [CL9](cl9-lists-of-a-cut-off-home.md) | While its home is cut off, a client's lists stand still, beyond `max_age` | open |
+| [CL10](cl10-empty-state-home.md) | With `XDG_STATE_HOME` set but empty, reads can go back | open |
+| [CL11](cl11-no-result-without-a-pass.md) | Where reads are closed, a client without a pass gets `Unknown` without a reason | open |
+| [CO2](co2-jump-after-a-restart.md) | after a start, a jump of the clock was believed at once | fixed |
+| [CO3](co3-packing-stops.md) | One batch that does not compress stops all packing | open |
+| [CO4](co4-starter-costs-a-view.md) | A validator that starts an epoch behind costs a view | open |
+| [CO5](co5-standby-never-rescues.md) | A standby that has crossed an epoch's end can stop rescuing | open |
+| [CO6](co6-slow-disks-leave-long-timers.md) | After a spell of slow disks, one failed view can take 17 s | open |
+| [EX1](ex1-failover-behind-a-pooler.md) | after a failover behind a pooler, the export's balances are wrong for good | fixed |
+| [EX2](ex2-dividend-with-a-clearing-house.md) | With a clearing house, `entitlements` takes quadratic time | open |
+| [EX3](ex3-statement-left-in-the-pool.md) | SIGTERM can leave a prepared statement in a pooler's session | open |
+| [EX4](ex4-standby-down.md) | With two hosts, the export stands still while the standby is down | open |
+| [EX5](ex5-hung-first-server.md) | The export never leaves a first host that hangs | open |
+| [EX6](ex6-publication.md) | A publication of all tables stops the export | open |
+| [EX7](ex7-passing-refusals.md) | Three refusals of the database that pass end the export | open |
+| [EX8](ex8-pause.md) | PgBouncer's `PAUSE` deadlocks with the export, as does a pool of one connection | open |
+| [EX9](ex9-held-funds.md) | `obligations.reason` overlooks funds that are on hold | open |
+| [EX10](ex10-reference-after-a-snapshot.md) | An export that began from a snapshot lacks the references of earlier instructions | open |
+| [EX11](ex11-not-as-libpq.md) | The export passes over some of libpq's options and variables, and so can connect in the clear, or elsewhere | open |
+| [EX12](ex12-frozen-in-a-copy.md) | An exporter that freezes in a `COPY` locks out the next | open |
+| [EX13](ex13-attempts-left-out.md) | A member's export omits some failed attempts | open |
+| [EX14](ex14-readers-after-the-migration.md) | The migration of an export takes `statement_page` from its readers | open |
+| [FE1](fe1-small-mtu.md) | On a path whose packets are too small, a validator sticks and says `no quorum` | open |
+| [FE2](fe2-expiring-certificate.md) | Health stays good when the API's certificate has expired, and a reload takes such a one | open |
+| [FE3](fe3-ipv6-only.md) | The configs of a ceremony with IPv6 addresses alone do not start | open |
+| [FI1](fi1-a-request-lifted-a-stop.md) | A request to cancel lifted the member's stop | fixed |
+| [FI2](fi2-an-old-request-cancelled-a-mended-instruction.md) | `--again` cancelled an instruction by a request that was older | fixed |
+| [FI3](fi3-a-correction-that-sorted-first.md) | A correction whose file sorted first became a second trade | fixed |
+| [FI4](fi4-a-repeat-was-called-rejected.md) | A repeated instruction was advised as rejected while it was matched | fixed |
+| [FI5](fi5-no-answer-for-a-wrong-account.md) | An instruction with another member's account got no answer | fixed |
+| [FI6](fi6-statement-says-free.md) | semt.017 calls a delivery against a second currency free of payment | open |
+| [FI7](fi7-funding-leaves-out-the-day.md) | `obligations --funding --until DATE` leaves out what is due on that day | open |
+| [FI8](fi8-advices-skip-a-gap.md) | after the export is begun anew from a snapshot, confirmations are skipped in silence | fixed |
+| [FI9](fi9-again-doubled-a-resent-trade.md) | `--again` instructed a trade twice if its resend had failed too | fixed |
+| [FI10](fi10-a-second-request-was-dropped.md) | A second request to cancel was never sent | fixed |
+| [FI11](fi11-sign-said-nothing-was-signed.md) | `sign` exited with 1 for a draft that had settled | fixed |
+| [FI12](fi12-a-liar-scaled-a-part.md) | One liar scaled the part that `settle` signed | fixed |
+| [FI13](fi13-a-folder-exited-as-expired.md) | A folder exited with 5 although most of its instructions were taken | fixed |
+| [FI14](fi14-a-waiver-stayed-pending.md) | `now` stayed `pending` for a waiver that had taken effect | fixed |
+| [FI15](fi15-a-row-ignored-its-asset.md) | A `settle` row's asset was not compared with its obligation's | fixed |
+| [FI16](fi16-a-removed-message-was-sent.md) | A message that was removed after exit 1 was sent all the same | fixed |
+| [FI17](fi17-funding-mixes-heights.md) | `--funding` can invent a need while the settler works | open |
+| [FI18](fi18-ctrl-c-was-lost.md) | A folder was signed and sent after Ctrl-C | fixed |
+| [FI19 = EX15](fi19-claims-from-a-part.md) | a member's own export loses, shrinks or invents claims on a dividend | fixed |
+| [FI20](fi20-trades-of-a-snapshot.md) | trades that were matched in an export's snapshot get no status, and no answer to a cancellation | fixed |
+| [FI21](fi21-again-swept-what-came-later.md) | `--again` repeated a sweep that a `settle` had overtaken | fixed |
+| [A test](gap-closed-by-queued-frames.md) | A test of gaps failed by chance, because its validator had no gap | fixed |
+| [LE1](le1-price-forgotten.md) | a restarted settler forgot the price, and paid a gain before its loss | fixed |
+| [LE2](le2-ring-beside-an-older-fail.md) | a ring never settled beside an older fail that was owed onward | fixed |
+| [LE3](le3-later-days-served-first.md) | with more than one envelope of fails, scarce cash went to trades at random | fixed |
+| [LE4](le4-two-settlers-pay-twice.md) | two settlers each paid the same part of a gain | fixed |
+| [LE5](le5-failed-sale-frees-a-gain.md) | a sale that failed freed a gain, and kept a funded loss from being collected | fixed |
+| [LE6](le6-member-spends-the-settlers-work.md) | one member could use up the settler's daily work | fixed |
+| [LE7](le7-one-replaced-key.md) | a settler with one replaced key settled for nobody | fixed |
+| [LE8](le8-close-out-by-half.md) | a close-out of an open net pays the compensation and leaves the net | fixed |
+| [LI1](li1-one-liar-forks.md) | One liar of four forked the chain | fixed |
+| [LI2](li2-snapshot-erases-a-block.md) | a liar's true snapshot made every honest validator lose a block | fixed |
+| [LI3](li3-false-round-trips.md) | A liar's false round trips leave waits of 30 s after a healing | open |
+| [OP1](op1-going-back.md) | After going back to 0.3.0, the validators that stopped first never rejoin | open |
+| [OP2](op2-alert-counts-observers.md) | `TallyrunNoValidatorToSpare` counts observers as validators | open |
+| [OP3](op3-backup-of-the-upgrade.md) | copies of 0.3.0's folders were not in doubt, and dropped a certified payment | fixed |
+| [OP5](op5-reload-with-a-newcomer.md) | Once a newcomer is in `peers.addresses`, SIGHUP reloads nothing | open |
+| [OP6](op6-proofs-moved-away.md) | The runbook for a second chain leaves a packaged validator unable to start | open |
+| [OP7](op7-backup-while-behind.md) | After more than 2f disks are lost, the network does not go on if the newest backup was taken while catching up | open |
+| [OP8](op8-epoch-since-the-backups.md) | After all disks are lost, backups from before an epoch's end start no network | open |
+| [OP10](op10-status-counts-a-seat-twice.md) | `status` counts a URL that is listed twice as two validators | open |
+| [PR1](pr1-lost-checkpoint.md) | one skipped checkpoint made an epoch's earlier results unprovable | fixed |
+| [RE1](re1-latest.md) | After a restart, `/v1/latest` lacks the latest transactions | open |
+| [RE2](re2-read-in-a-stall.md) | With `execute_on = "commit"`, reads can fail during a stall | open |
+| [RE4](re4-stream-in-a-stall.md) | A stall of 30 s closes streams of blocks | open |
+| [RE6](re6-follow-into-closed-pipe.md) | `notices --follow` does not end when its reader has gone | open |
+| [RE7](re7-committed-for-ever.md) | After a snapshot, a validator can say `committed` for ever to a client that keeps asking | open |
+| [RE8](re8-lookups-starve.md) | Lookups of envelopes that never left starve those of settled ones | open |
+| [RE9](re9-forbidden-for-good.md) | Where reads are closed, a validator that is just behind refuses a new key for good | open |
+| [RE10](re10-notices-never-arrive.md) | A follower of notices that is behind gets none, if its timeout is under 5 s | open |
+| [RE11](re11-uploads-count-as-silence.md) | On a slow uplink a client takes its own upload for silence, and large envelopes expire | open |
+| [RE12](re12-verify-takes-false-signatures.md) | `verify` passes a receipt with a false signature, or with a second, false `outcomes` | open |
+| [RE13](re13-status-unknown.md) | Under retention, `submit --status` can say `unknown` of what it could know | open |
+| [S1](s1-one-liar-frees-a-gain.md) | one validator's false list made the settler pay a gain before its loss | fixed |
+| [S4](s4-a-lie-is-never-corrected.md) | one false list kept a funded trade from settling | fixed |
+| [S5](s5-java-retry-of-a-book.md) | Java's `Outbox` refuses the retry of a booking whose date has microseconds | open |
+| [S6](s6-statement-omits-a-ticker.md) | Statements that are marked complete lack a security whose symbol is a currency's code | open |
+| [S9](s9-reasons-differ.md) | The reason for a fail differs between a member's export and the whole, and overlooks holds | open |
+| [SR1 and SR4](sr1-unread-groups.md) | a group whose reports were not read stood still, with all that it held | fixed |
+| [SR2](sr2-follower-on-a-slow-line.md) | On a slow connection a follower never gets past large blocks | open |
+| [SR3](sr3-new-payments-wait-behind-expired-ones.md) | After an outage, a client's new payments wait behind its expired ones | open |
+| [SR5](sr5-forged-group-stalls-submissions.md) | One forged group stops a validator's submissions for seconds | open |
+| [SR6](sr6-settles-count-as-light.md) | In an overload of `settle`s, a light party is refused first | open |
+| [SR7](sr7-three-times-the-share-of-memory.md) | A stranger can hold three times its share of memory | open |
+| [SR8](sr8-one-address-takes-all-connections.md) | Under a limit of 1,024 open files, one address can take all connections | open |
+| [ST1](st1-bad-sector.md) | One bad sector stops pruning and mending | open |
+| [ST2](st2-older-segment.md) | A flipped bit before the last segment can stop a validator | open |
+| [ST3](st3-expiry-after-absence.md) | Under retention, a rolling restart can leave an envelope without a verdict | open |
+| [ST4](st4-second-state.md) | A new disk under retention needs twice the memory | open |
+| [ST5](st5-epochs-outrun-a-download.md) | A snapshot is thrown away if an epoch ends while it is fetched | open |
+| [ST6](st6-damaged-delta-is-offered.md) | A damaged delta is offered again and again, until its holder restarts | open |
+| [ST7](st7-damaged-block-not-yet-executed.md) | A damaged block that is yet to be executed is not fetched again | open |
+| [SU1](su1-image-with-its-boot.md) | machines that were reverted without a boot were not in doubt | fixed |
+| [SU2 = OP4](su2-init-beside-a-peer-in-doubt.md) | `init` took the silence of peers in doubt for a new network | fixed |
+| [SU3](su3-doubt-ends-on-a-full-disk.md) | a doubt that ended on a full disk came back at the next start | fixed |
+| [SU4](su4-results-were-renewed-at-every-run.md) | After an epoch's end a folder renewed all its results at every run | fixed |
+| [SU5](su5-different-ones-of-identical-trades.md) | Two members cancelled different ones of identical trades, and both settled | fixed |
+| [SU6](su6-a-request-with-other-details.md) | A sese.020 cancelled a trade that its details contradicted | fixed |
+| [SU7](su7-two-dividends-one-claim.md) | two dividends of one rate and record time pay one claim | fixed |
+| [SU8](su8-advice-blames-who-delivered.md) | An advice can blame the counterparty for a trade that has just settled | open |
+| [SU9](su9-date-with-an-offset.md) | A settlement time with an offset is advised as the day before | open |
+| [SU10](su10-ring-among-many-fails.md) | a ring did not settle beside many fails in its security | fixed |
+| [SU11](su11-dismissal-has-no-culprit.md) | a member that took back its appointment voided sets, and was never kept out | fixed |
+| [SU12](su12-waits-for-a-dead-rival.md) | after races with a rival, a settler left a funded trade for a minute | fixed |
+| [SU13](su13-secrets-in-messages.md) | passwords, a PIN and a secret key are printed | fixed |
+| [SU14](su14-disk-beyond-the-quota.md) | Nets take up to 2.8 times their work on disk, not twice | open |
+| [U2](u2-second-chain-goes-on.md) | a validator with evidence of another chain went on answering, forgot it, or did not say so | fixed |
+| [U3](u3-glitch-moves-block-time.md) | a glitch of six seconds moved block time by nine minutes | fixed |
+| [U4](u4-half-a-linked-group.md) | the SDKs sign a linked group that settles by half | fixed |
+| [U6](u6-again-sent-a-message-beside-its-correction.md) | `--again` sent a rejected message beside its correction | fixed |
+| [U9](u9-gains-that-no-settler-sees.md) | a member can collect a gain, and fail a loss that the settler cannot see or that is not due yet | open |
+| [U10](u10-a-stop-waives-honest-trades.md) | stopping a thief's booking also waives the net's honest trades | open |
+| [U13](u13-refused-and-ordered.md) | After a restart, or once it has its vote back, a validator can order an envelope that it has refused | open |
+| [U14](u14-f-falls-in-silence.md) | Two removals in a row lower f without `--allow-lower-f` | open |
