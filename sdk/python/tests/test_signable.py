@@ -68,3 +68,33 @@ def test_a_batcher_begins_another_envelope_before_any_limit(limit):
     assert [it.envelope.content.entries[it.position].transaction for it in batched] == transactions
     assert len({it.envelope.id for it in batched}) == 2
     assert not any(it.verdict.refusal for it in batched)
+
+
+def content_of(entries: list[t.Entry]) -> t.Content:
+    return t.Content(GENESIS.network, DATE, 1, tuple(it.public for it in KEYS), tuple(entries))
+
+
+@pytest.mark.parametrize("rest", [[PURCHASE], STOPS])
+def test_a_cosigner_signs_no_half_group(rest):
+    with pytest.raises(t.MalformedError, match="by half"):
+        content_of(linked(PAYMENT, *rest)).sign(NotToBeAsked())
+
+
+@pytest.mark.parametrize("rest", [[PURCHASE], STOPS])
+def test_signatures_on_the_bare_id_of_a_half_group_are_not_joined(rest):
+    content = content_of(linked(PAYMENT, *rest))
+    signatures = tuple(key.sign(content.id) for key in KEYS)
+    with pytest.raises(t.MalformedError, match="by half"):
+        t.Envelope(content, signatures)
+
+
+def test_cosigners_sign_a_repo():
+    content = content_of(linked(PAYMENT, SALE.dated(0), PURCHASE.dated(0)))
+    signatures = tuple(t.Content.parse(bytes(content)).sign(key) for key in KEYS)
+    expected = t.Envelope.sign(GENESIS.network, DATE, 1, content.entries, KEYS)
+    assert t.Envelope(content, signatures) == expected
+
+
+def test_a_half_group_that_was_signed_elsewhere_can_be_read():
+    envelope = t.Envelope.sign(GENESIS.network, DATE, 1, linked(PAYMENT, *STOPS), KEYS)
+    assert t.Envelope.parse(bytes(envelope)) == envelope

@@ -5,8 +5,6 @@ from typing import Any, NamedTuple
 
 from . import _native
 from ._bridge import unwrap
-from ._codec import encode
-from .envelope import Content, Entry
 
 # It keeps nothing and starts no thread, so threads and forks can share it.
 _BRIDGE = _native.Bridge()
@@ -19,13 +17,13 @@ class Weight(NamedTuple):
     new_keys: int = 0
 
 
-def check_signable(content: Content) -> None:
-    _request("check_signable", content=bytes(content).hex())
+def check_signable(content: bytes) -> None:
+    _request("check_signable", content=content.hex())
 
 
-def weigh(entry: Entry) -> Weight:
+def weigh(entry: bytes) -> Weight:
     """Raises ``MalformedError`` unless it could be signed alone."""
-    return Weight(**_request("weigh", entry=encode(entry).hex()))
+    return Weight(**_request("weigh", entry=entry.hex()))
 
 
 def _request(name: str, **fields: str) -> Any:

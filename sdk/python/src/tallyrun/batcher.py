@@ -7,6 +7,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Self
 
+from ._codec import encode
 from ._signable import Weight, weigh
 from .client import DEFAULT_TIMEOUT, Client
 from .envelope import MAX_BYTES, MAX_SIGNERS, Entry, Envelope
@@ -75,7 +76,7 @@ class Batcher:
     def add(self, transaction: Transaction, reference: str = "") -> asyncio.Future[Batched]:
         """Raises ``MalformedError`` at once, so that one bad transaction spoils no envelope."""
         entry = Entry(reference, False, transaction)
-        self._make_room(weigh(entry))
+        self._make_room(weigh(encode(entry)))
         loop = asyncio.get_running_loop()
         future: asyncio.Future[Batched] = loop.create_future()
         self._gathered.append((entry, future))

@@ -2,7 +2,7 @@
 
 import re
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import InitVar, dataclass
 from functools import cached_property
 from typing import Any, Self
 
@@ -19,6 +19,7 @@ from ._codec import (
     write_part,
 )
 from ._hashing import digest
+from ._signable import check_signable
 from .errors import MalformedError
 from .keys import Signer, checked_signature
 from .transactions import Transaction
@@ -67,7 +68,7 @@ class Entry:
 
 
 @dataclass(frozen=True)
-class Content:
+class Content(Canonical):
     """What every signer signs."""
 
     network: Bytes32
@@ -77,6 +78,11 @@ class Content:
     signers: tuple[Bytes32, ...]
     """The first of them pays for the envelope's bytes."""
     entries: tuple[Entry, ...]
+
+    def sign(self, key: Signer) -> bytes:
+        """One co-signer's signature. It refuses what ``Client.sign`` does."""
+        check_signable(bytes(self))
+        return checked_signature(key, self.id)
 
     @cached_property
     def id(self) -> bytes:
@@ -98,12 +104,16 @@ class Content:
 
 @dataclass(frozen=True)
 class Envelope(Canonical):
-    """A well-formed envelope. Save ``bytes(envelope)`` before sending it for the first time."""
+    """A well-formed envelope. Save ``bytes(envelope)`` before sending it for the first time.
+
+    Joining signatures refuses what ``Client.sign`` does. ``parse`` reads whatever is well formed.
+    """
 
     content: Content
     signatures: tuple[Bytes64, ...]
+    _as_given: InitVar[bool] = False
 
-    def __post_init__(self) -> None:
+    def __post_init__(self, _as_given: bool) -> None:
         signers, entries = self.content.signers, self.content.entries
         if not 1 <= len(set(signers)) == len(signers) <= MAX_SIGNERS:
             raise MalformedError(f"an envelope needs 1 to {MAX_SIGNERS} distinct signers")
@@ -115,6 +125,8 @@ class Envelope(Canonical):
             raise MalformedError("the last transaction is linked to nothing")
         for entry in entries:
             entry.check()
+        if not _as_given:
+            check_signable(bytes(self.content))
 
     @classmethod
     def sign(
@@ -125,12 +137,14 @@ class Envelope(Canonical):
         entries: Sequence[Entry],
         keys: Sequence[Signer],
     ) -> Self:
+        """Checks only the form, as test vectors need. Programs use ``Client.sign``."""
         content = Content(network, expiry, nonce, tuple(key.public for key in keys), tuple(entries))
         return cls._signed(content, keys)
 
     @classmethod
     def _signed(cls, content: Content, keys: Sequence[Signer]) -> Self:
-        envelope = cls(content, tuple(checked_signature(key, content.id) for key in keys))
+        signatures = tuple(checked_signature(key, content.id) for key in keys)
+        envelope = cls(content, signatures, _as_given=True)
         if len(bytes(envelope)) > MAX_BYTES:
             raise MalformedError(f"an envelope may have at most {MAX_BYTES} bytes")
         return envelope
@@ -145,6 +159,16 @@ class Envelope(Canonical):
     @cached_property
     def _bytes(self) -> bytes:
         return encode(self)
+
+    @staticmethod
+    def _write(out: bytearray, envelope: "Envelope") -> None:
+        out += bytes(envelope.content)
+        write_part(out, envelope.signatures, tuple[Bytes64, ...])
+
+    @classmethod
+    def _read(cls, source: Any) -> Self:
+        content = read_part(source, Content)
+        return cls(content, read_part(source, tuple[Bytes64, ...]), _as_given=True)
 
 
 @dataclass(frozen=True)
