@@ -154,3 +154,28 @@ def test_a_file_goes_on_from_each_line_of_its_journal(old_release, desk):
         for options in ("", "--again"):
             desk.run(f"submit {file} {options}")
         assert desk.holdings(account) == {t.CASH: 100 * number}
+
+
+@pytest.mark.parametrize("has_failed", [True, False])
+def test_a_begun_file_signs_no_close_out_of_two_stops(old_release, desk, has_failed):
+    book = t.Book(121, 122, 122, 100, t.CASH, 5_000_00, desk.date)
+    desk.send([book], desks.VENUE)
+    [payer] = desk.empty_accounts(22)
+    (desk.network.folder / "close-out.csv").write_text(
+        "kind,from,to,member,obligation,asset,quantity,mark,linked\n"
+        f"transfer,{payer},121,,,USD,1.00,,false\n"
+        f"waive,,,21,{book.net.hex()},,,stopped,true\n"
+        f"waive,,,22,{book.net.hex()},,,stopped,true\n"
+        f"transfer,{payer},121,,,USD,1250.00,,false\n"
+    )
+    with old_release():
+        desk.run("submit close-out.csv", [3])
+    desk.fund({(payer, t.CASH): 1_251_00})
+    desk.run("submit close-out.csv", [3])
+    if not has_failed:
+        cut_after_last(desk.network.folder / "close-out.csv.journal", "begun")
+    pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT}
+    again = desk.start("submit close-out.csv --again", **pipes)
+    assert "rows 2 to 4: a linked group ties two stops" in again.communicate()[0]
+    assert again.returncode == (3 if has_failed else 6)
+    assert desk.holdings(payer) == {t.CASH: 1_250_00 if has_failed else 1_251_00}
