@@ -105,9 +105,10 @@ impl FromStr for Uri {
             let (name, value) =
                 attribute.split_once('=').ok_or(UriError("an attribute has no `=`"))?;
             // As part of a label or a path it would be shown in errors.
-            if value.rsplit_once('=').is_some_and(|(name, _)| name.to_lowercase().contains("pin")) {
+            if name != "pin-value" && has_swallowed_a_pin(value) {
                 return Err(UriError(
-                    "attributes are separated by `;` before the `?`, and by `&` after it",
+                    "attributes are separated by `;` before the `?`, and by `&` after it; a `=` that \
+                     belongs to a value can be written `%3D`",
                 ));
             }
             if !seen.insert(name) {
@@ -117,6 +118,15 @@ impl FromStr for Uri {
         }
         Ok(uri)
     }
+}
+
+/// Whether a PIN's attribute follows a wrong separator, or none.
+fn has_swallowed_a_pin(value: &str) -> bool {
+    value.to_lowercase().rsplit('=').skip(1).any(|before| {
+        let word = before.trim_end().rsplit([';', '&', '?', ',', ':', '#', ' ']).next();
+        let name = word.unwrap_or_default().replace(['-', '_'], "");
+        name == "pin" || name.ends_with("pinvalue") || name.ends_with("pinsource")
+    })
 }
 
 #[cfg(test)]
@@ -133,6 +143,23 @@ mod tests {
         assert_eq!(uri.token.unwrap(), "our;broker");
         assert_eq!(uri.id.unwrap(), [0, 255]);
         assert!(matches!(uri.pin, Some(Pin::File(path)) if path.as_os_str() == "/run/pin"));
+    }
+
+    #[test]
+    fn a_value_may_have_the_letters_pin_before_an_equals_sign() {
+        let read = |rest| format!("pkcs11:{rest}").parse::<Uri>().unwrap();
+        assert_eq!(read("object=O=Alpine,CN=k").object.unwrap(), "O=Alpine,CN=k");
+        assert_eq!(read("object=O=Pine,pinned=1").object.unwrap(), "O=Pine,pinned=1");
+        let pin = read("?pin-source=file:/pin/env=prod/k").pin;
+        assert!(matches!(pin, Some(Pin::File(path)) if path.as_os_str() == "/pin/env=prod/k"));
+        assert!(matches!(read("?pin-value=7,pin==").pin, Some(Pin::Value(it)) if it == "7,pin=="));
+    }
+
+    #[test]
+    fn a_pin_after_a_wrong_separator_does_not_become_part_of_a_label() {
+        for slip in ["&PIN-VALUE", ",pin", " pin ", "pin-value", "/pin_value", "&pin-source"] {
+            assert!(format!("pkcs11:token=a{slip}=271828==").parse::<Uri>().is_err(), "{slip}");
+        }
     }
 
     #[test]
