@@ -121,6 +121,7 @@ def database_cases(port):
     pairs = f"host=127.0.0.1 port={port} user=desk"
     slips = [f"jdbc:{url}", f" {url}", f'"{url}"', url.replace("ql:", "ql+psycopg2:")]
     slips += [f"{url};password={MARK}", f"{url}&port=x", f"{url}&{MARK}=1"]
+    slips += [f"{url};pw={MARK}", f"{pairs};pwd={MARK}"]
     slips += [
         f"{pairs},password={MARK}",
         f"{pairs} password=a {MARK}=b",
@@ -201,3 +202,11 @@ def test_no_other_option_takes_a_secret_key_or_a_url():
         return set(own).union(*(options(*words, it) for it in commands if it != "help"))
 
     assert options() == OPTIONS
+
+
+def test_no_key_file_is_named_after_a_uri_with_a_slip(tmp_path):
+    for start in "pkcs11:", "PKCS11:", " pkcs11:", '"pkcs11:':
+        command, _ = case("keys new", f"{start}token=broker?pin-value={MARK}")
+        done = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
+        assert not list(tmp_path.iterdir())
+        assert "its vendor's tool" in done.stderr and MARK not in done.stderr

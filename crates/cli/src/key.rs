@@ -57,7 +57,12 @@ impl KeyArg {
     }
 }
 
-pub(crate) fn uri(place: &Path) -> Option<&str> {
+/// Also after a slip, such as capitals or a space before it.
+pub(crate) fn resembles_a_uri(place: &Path) -> bool {
+    place.to_string_lossy().to_lowercase().contains(Uri::SCHEME)
+}
+
+fn uri(place: &Path) -> Option<&str> {
     place.to_str().filter(|text| text.starts_with(Uri::SCHEME))
 }
 

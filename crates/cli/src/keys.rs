@@ -82,7 +82,7 @@ pub(crate) fn run(command: Command, output: Output) -> Result<Exit> {
     let key = match command {
         Command::New { file, validator, development } => {
             ensure!(
-                key::uri(&file).is_none(),
+                !key::resembles_a_uri(&file),
                 "make a token's key with its vendor's tool, such as pkcs11-tool"
             );
             let key = match development {

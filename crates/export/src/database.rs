@@ -88,7 +88,11 @@ fn malformed(error: &tokio_postgres::Error) -> Error {
 }
 
 fn has_swallowed_a_password(name: &str) -> bool {
-    name.to_lowercase().contains("password=") || name.contains("://")
+    let name = name.to_lowercase();
+    let mut words = name.split_inclusive(|it: char| !it.is_alphanumeric() && !"._".contains(it));
+    name.contains("password=")
+        || name.contains("://")
+        || words.any(|word| ["pwd=", "pass=", "passwd="].contains(&word))
 }
 
 impl Database {

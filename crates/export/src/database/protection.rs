@@ -94,8 +94,9 @@ impl Wish {
             "allow" => Ok(Self::Allow),
             "prefer" => Ok(Self::Prefer),
             "require" | "verify-ca" | "verify-full" => Ok(Self::Require),
-            other => Err(Error::Protection(format!(
-                "{setting} is `{other}`; set it to require, verify-ca, verify-full, prefer, allow or disable"
+            // A wrong separator can put a password into the value.
+            _ => Err(Error::Protection(format!(
+                "{setting} has an unknown value; set it to require, verify-ca, verify-full, prefer, allow or disable"
             ))),
         }
     }
