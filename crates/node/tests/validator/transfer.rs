@@ -266,6 +266,26 @@ async fn false_chunks_do_not_earn_a_liar_the_time_that_a_slow_line_would() {
 }
 
 #[tokio::test]
+async fn forged_offers_do_not_use_up_the_time_that_peers_have_to_supply_a_block() {
+    let (mut network, mut source, _) = with_one_source().await;
+    (1..4).for_each(|validator| network.stop(validator));
+    std::fs::remove_dir_all(&network.config(3).data).unwrap();
+    network.start(3, Hooks::default());
+    let mut forged = source.offer.clone();
+    forged.proof.certificate.checkpoint.state_root = Digest::ZERO;
+    let script = async {
+        for _ in 0..14 {
+            assert_eq!(source.serve(forged.clone(), Some).await, 0);
+        }
+        for _ in 0..3 {
+            assert_eq!(source.serve(source.offer.clone(), flipped).await, 0, "it did not wait");
+        }
+        while source.serve(source.offer.clone(), flipped).await == 0 {}
+    };
+    timeout(PATIENCE, script).await.expect("the wait never ended");
+}
+
+#[tokio::test]
 async fn forged_offers_false_chunks_and_a_dying_source_cost_only_time() {
     let (mut network, mut source, height) = with_one_source().await;
     let history =

@@ -86,7 +86,7 @@ struct Transfer<'a> {
     /// It doubles whenever a download runs out of time, since our own link may be slow, or all sources
     /// busy. A false chunk ends one at once, so liars could otherwise earn hours in seconds.
     patience: Duration,
-    /// In how many rounds, since execution last moved, a peer has offered a snapshot.
+    /// In how many rounds, since execution last moved, a peer has offered a genuine snapshot that would help.
     rounds_waited: u32,
     /// How many rounds in a row have brought no offer.
     quiet_rounds: u32,
@@ -146,7 +146,10 @@ impl Transfer<'_> {
         let latest = certification.last_executed().unwrap_or(executed);
         let (next, held) = (latest.height + 1, history.committed_heights());
         let starved = stuck && latest == executed && !held.contains(&next);
-        let waited = self.rounds_waited.saturating_add((!offers.is_empty()).into());
+        // Consensus fetches only what follows the blocks that this validator holds.
+        let may_come = next > *held.end();
+        let genuine = may_come.then(|| self.choose(&latest, starved, offers.clone())).flatten();
+        let waited = self.rounds_waited.saturating_add(genuine.is_some().into());
         self.rounds_waited = if starved { waited } else { 0 };
         self.quiet_rounds = if offers.is_empty() { self.quiet_rounds.saturating_add(1) } else { 0 };
         let may_replay =
@@ -155,11 +158,10 @@ impl Transfer<'_> {
         if self.shared.snapshot_store.newest() > Some(latest.height) {
             return Ok(());
         }
-        // Consensus fetches only what follows the blocks that this validator holds.
-        if next > *held.end() && self.rounds_waited <= ROUNDS_FOR_A_BLOCK {
-            if let Some(Choice { seal, .. }) = self.choose(&latest, starved, offers.clone()) {
-                self.shared.ordering.tell(Input::Sealed(seal.block));
-            }
+        if let Some(Choice { seal, .. }) = genuine {
+            self.shared.ordering.tell(Input::Sealed(seal.block));
+        }
+        if may_come && self.rounds_waited <= ROUNDS_FOR_A_BLOCK {
             let max_faulty = self.shared.epochs.lock().latest().max_faulty();
             let is_lacking = offers.len() - suppliers.len() > max_faulty;
             offers.retain(|peer, it| {
