@@ -38,3 +38,13 @@ when its sibling, `misleader`, failed to fork a build that could be forked.
 
 **What is left.** A stranded block is filled in only from the top of a gap, and only with a snapshot or the genesis below it and all blocks since. Otherwise it stays on the disk, and is not served.
 Of a block whose batches never all came, nothing is stranded. The validator has not voted for it.
+
+**The second reader's leads.** Two are open, as [LI7](li7-no-state-below-stranded-blocks.md) and [LI8](li8-interleaved-stranded-blocks.md). Three were mended:
+
+| Fault | Fix | Test |
+|---|---|---|
+| Forged offers used up the ten seconds. The next true one was then taken at once, and ordering never heard of its seal | Only a genuine offer that would help counts, and ordering hears of it however late | `forged_offers_do_not_use_up_the_time_that_peers_have_to_supply_a_block` |
+| After two snapshots in a row, only the later one's file was read | The walk reads the files of each height that it comes to | `blocks_that_two_snapshots_in_a_row_stranded_are_filled_in_together` |
+| A fill that failed was not tried again until the gaps changed | It is, after a wait that doubles and is no shorter than the attempt | `stranded_blocks_that_could_not_be_read_at_first_are_tried_again` |
+
+That stranding waits for a running sync of the chain is meant. Without the lock, that sync could make a restore durable whose stranded blocks had found no room. Ordering waits there only at a restore, where it syncs anyway.

@@ -46,7 +46,8 @@ impl Stranded {
         self.write_before(|| Ok(()))
     }
 
-    /// Runs `sync` only while nothing waits to be written.
+    /// Runs `sync` only while nothing waits to be written. The lock is held throughout, or `sync` could take
+    /// along a restore whose stranded blocks have just found no room.
     pub(crate) fn write_before(&self, sync: impl FnOnce() -> Result<()>) -> Result<()> {
         let mut unwritten = self.unwritten.lock();
         while let Some((path, bytes)) = unwritten.last() {

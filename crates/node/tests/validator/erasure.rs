@@ -4,11 +4,12 @@ use std::{
     collections::HashMap,
     fs,
     sync::{Arc, OnceLock},
+    time::Duration,
 };
 
 use tallyrun_consensus::{Message, Now};
 use tallyrun_node::{Hooks, Interceptor, Outgoing, config::History};
-use tallyrun_protocol::{Block, Digest, Height, ValidatorId, api::Fate};
+use tallyrun_protocol::{Block, Digest, Envelope, Height, ValidatorId, api::Fate};
 use tallyrun_store::Reader;
 
 use crate::{
@@ -118,8 +119,8 @@ async fn away_from_peers_that_hide(network: &mut Network, hidden: u64) -> Height
     last
 }
 
-#[tokio::test]
-async fn a_stranded_block_that_no_peer_supplies_is_filled_in_from_the_own_disk() {
+/// Validator 3 is stopped, and holds the block above the returned height, which its peers hide.
+async fn about_to_strand() -> (Network, Envelope, Height) {
     let mut network = Network::running(4).await;
     let envelope = network.payment(25, 100_000);
     network.settle(3, &envelope).await;
@@ -130,6 +131,25 @@ async fn a_stranded_block_that_no_peer_supplies_is_filled_in_from_the_own_disk()
     }
     network.until(3, |status| status.executed > status.certified + 4).await;
     let last = away_from_peers_that_hide(&mut network, 1).await;
+    (network, envelope, last)
+}
+
+#[tokio::test]
+async fn stranded_blocks_that_could_not_be_read_at_first_are_tried_again() {
+    let (mut network, _, last) = about_to_strand().await;
+    let unreadable = network.config(3).data.join("stranded/1-1000000-0");
+    fs::create_dir_all(&unreadable).unwrap();
+    start_by_snapshot(&mut network, 3, last + 40).await;
+    network.until(3, |status| status.certified > last + 40 && status.oldest <= last + 2).await;
+    // The peers have supplied all that they will, so the first attempt is due.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    fs::remove_dir(unreadable).unwrap();
+    network.until(3, |status| status.oldest == Height(1)).await;
+}
+
+#[tokio::test]
+async fn a_stranded_block_that_no_peer_supplies_is_filled_in_from_the_own_disk() {
+    let (mut network, envelope, last) = about_to_strand().await;
     start_by_snapshot(&mut network, 3, last + 40).await;
 
     network.until(3, |status| status.oldest == Height(1) && status.health.healthy).await;
