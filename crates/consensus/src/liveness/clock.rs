@@ -5,7 +5,9 @@
 //! This clock therefore runs on through such a jump, until the chain makes it too or it has lasted.
 //! A jump back does no lasting harm, and is believed at once.
 
-use tallyrun_protocol::Timestamp;
+use std::collections::BTreeSet;
+
+use tallyrun_protocol::{Timestamp, ValidatorId};
 
 use crate::Now;
 
@@ -28,6 +30,10 @@ pub(crate) struct Clock {
     jump: Option<(u64, i64)>,
     /// The offset that we had before a step back left us behind the chain, for as long as we are.
     before_step_back: Option<i64>,
+    /// Nothing speaks for our time but the clock with which the machine booted.
+    is_from_boot: bool,
+    /// Those whose proposals have made the jump that we disbelieve.
+    witnesses: BTreeSet<ValidatorId>,
 }
 
 impl Clock {
@@ -39,11 +45,12 @@ impl Clock {
 
     /// Makes a start no better evidence for a jump than a pause is, whether that comes before it or after. A
     /// small one would be believed in a moment anyway. A step back is believed too, but must be remembered.
-    pub(crate) fn resume(&mut self, kept: i64, now: Now, max_skew_ms: u64) {
+    pub(crate) fn resume(&mut self, kept: Option<i64>, now: Now, max_skew_ms: u64) {
         let system = now.wall.0.wrapping_sub(now.ms) as i64;
+        let (is_from_boot, kept) = (kept.is_none(), kept.unwrap_or(system));
         let near_ms = if system < kept { max_skew_ms } else { SMALL_JUMP_MS };
         let offset = if system.abs_diff(kept) > near_ms { kept } else { system };
-        *self = Self { offset, chain: Some(offset), ..Self::default() };
+        *self = Self { offset, chain: Some(offset), is_from_boot, ..Self::default() };
     }
 
     /// The governors' offset has changed by this much. That is no glitch, and to doubt it would part us from
@@ -58,6 +65,33 @@ impl Clock {
 
     pub(crate) fn saw_qc(&mut self, time: Timestamp, now_ms: u64) {
         self.chain = Some(time.0.wrapping_sub(now_ms) as i64);
+    }
+
+    /// The last block with a QC is another's. If it bears our time, more than our boot speaks for that.
+    pub(crate) fn confirm(&mut self) {
+        let agrees = self.chain.is_some_and(|chain| chain.abs_diff(self.offset) <= SMALL_JUMP_MS);
+        self.is_from_boot &= !agrees || self.jump.is_some();
+    }
+
+    /// Machines often boot with a slow clock. Such a time is given up once f+1 others show that the jump from
+    /// it was a correction, or else a minority would hold back the time of all.
+    pub(crate) fn saw_proposal(
+        &mut self,
+        author: ValidatorId,
+        time: Timestamp,
+        now_ms: u64,
+        max_faulty: usize,
+    ) {
+        let (theirs, system) =
+            (time.0.wrapping_sub(now_ms) as i64, self.offset.saturating_add(self.doubt_ms()));
+        if self.is_from_boot
+            && theirs.abs_diff(system) < theirs.abs_diff(self.offset).min(SMALL_JUMP_MS)
+        {
+            self.witnesses.insert(author);
+            if self.witnesses.len() > max_faulty {
+                *self = Self { offset: system, chain: Some(system), ..Self::default() };
+            }
+        }
     }
 
     /// A block with a QC, which may be old, shows only that the chain's time is no earlier.
@@ -86,6 +120,7 @@ impl Clock {
             let is_behind = self.chain > Some(system.saturating_add_unsigned(max_skew_ms));
             self.before_step_back = is_behind.then(|| self.before_step_back.unwrap_or(self.offset));
             (self.offset, self.jump) = (system, None);
+            self.witnesses.clear();
             return None;
         }
         now.wall = Timestamp(now.ms.wrapping_add_signed(self.offset));
@@ -144,9 +179,34 @@ mod tests {
     #[test]
     fn a_clock_that_starts_behind_the_chain_is_believed_as_soon_as_it_is_right() {
         let (mut clock, slow) = (Clock::default(), RIGHT - 200_000);
-        clock.resume(slow, at(slow), SKEW_MS);
+        clock.resume(Some(slow), at(slow), SKEW_MS);
         clock.saw_past_qc(at(RIGHT - 150_000).wall, 0);
         assert_eq!(clock.correct(&mut at(RIGHT), SKEW_MS), None);
+    }
+
+    #[test]
+    fn only_a_time_that_rests_on_the_boot_alone_yields_to_more_than_f_others() {
+        let slow = RIGHT - 300_000;
+        for (kept, is_confirmed, authors, yields) in [
+            (None, false, [1, 2], true),
+            (None, false, [1, 1], false),
+            (None, true, [1, 2], false),
+            (Some(slow), false, [1, 2], false),
+        ] {
+            let mut clock = Clock::default();
+            clock.resume(kept, at(slow), SKEW_MS);
+            if is_confirmed {
+                clock.confirm();
+            }
+            for author in authors {
+                clock.correct(&mut at(RIGHT), SKEW_MS);
+                clock.saw_qc(at(slow).wall, 0);
+                clock.confirm();
+                clock.saw_proposal(ValidatorId(author), at(RIGHT).wall, 0, 1);
+            }
+            clock.correct(&mut at(RIGHT), SKEW_MS);
+            assert_eq!(clock.doubt_ms() == 0, yields, "{kept:?} {is_confirmed} {authors:?}");
+        }
     }
 
     #[test]
@@ -158,7 +218,7 @@ mod tests {
                 believed(&mut before, RIGHT);
                 let earlier = before.kept();
                 believed(&mut before, back);
-                after.resume(before.kept().or(earlier).unwrap(), at(at_the_start), SKEW_MS);
+                after.resume(before.kept().or(earlier), at(at_the_start), SKEW_MS);
                 let first = believed(&mut after, at_the_start);
                 assert_eq!(first, if at_the_start == back { back } else { RIGHT });
                 assert_eq!(believed(&mut after, wild), RIGHT, "{}", RIGHT - back);

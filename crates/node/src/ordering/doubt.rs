@@ -1,6 +1,6 @@
 //! Rule 12 in a real validator: judging its data folder, and saying what its operator is to do.
 
-use std::{fmt::Display, sync::Arc};
+use std::{fmt::Display, sync::Arc, time::Duration};
 
 use anyhow::{Result, bail};
 use tallyrun_consensus::{Doubt, Now, Provenance};
@@ -31,10 +31,13 @@ impl Reading {
 
 pub(crate) struct Judge {
     config: Arc<Config>,
-    /// The date of the last block that the folder held at the start.
+    /// The date of the last block that the folder held at the start, or of when a jump put it in doubt.
     first_block: Option<Timestamp>,
     doubt: Option<Doubt>,
     offset: i64,
+    /// The offset of the clock by which the folder was last found to be beyond doubt.
+    cleared_by: Option<i64>,
+    has_fetched_ahead: bool,
     stage: Stage,
 }
 
@@ -58,6 +61,8 @@ impl Judge {
             first_block,
             doubt: None,
             offset: clock.offset(),
+            cleared_by: None,
+            has_fetched_ahead: false,
             stage: Stage::Starting,
         };
         judge.open_the_case(clock)?;
@@ -67,8 +72,8 @@ impl Judge {
     /// Notes a doubt in the folder. Any peer can give a node in doubt recent blocks, and its next start
     /// must not go by those.
     fn open_the_case(&mut self, clock: Reading) -> Result<()> {
+        self.decide(clock);
         let config = &self.config;
-        self.doubt = judge(config, self.first_block, clock);
         let Some(doubt) = self.doubt else { return Ok(()) };
         tracing::warn!("{}", explain(doubt, "f+1", config));
         match (Origin::read(&config.data), self.first_block) {
@@ -78,6 +83,18 @@ impl Judge {
         }
     }
 
+    fn decide(&mut self, clock: Reading) {
+        self.doubt = judge(&self.config, self.first_block, clock);
+        if self.doubt.is_none() {
+            self.cleared_by = Some(clock.offset());
+        }
+    }
+
+    /// What the clock that cleared the folder would show, had it not jumped since.
+    fn cleared_time(&self, now: Now) -> Option<Timestamp> {
+        self.cleared_by.map(|offset| Timestamp(now.ms.wrapping_add_signed(offset)))
+    }
+
     pub(crate) fn doubt(&self) -> Option<Doubt> {
         self.doubt
     }
@@ -85,17 +102,42 @@ impl Judge {
     /// The clock may yet be put right, and the operator may yet confirm the folder. A clock that went back
     /// with the disk shows the folder's age only once it is put right.
     pub(crate) fn review(&mut self, clock: Reading) -> Result<()> {
-        if self.doubt.is_some() {
-            self.doubt = judge(&self.config, self.first_block, clock);
-            if self.doubt.is_none() {
-                tracing::info!(
-                    "no longer in doubt: the folder is confirmed, or the clock is right"
-                );
+        if self.stage != Stage::Starting {
+            return Ok(());
+        }
+        let was_in_doubt = self.doubt.is_some();
+        match self.cleared_time(clock.now) {
+            Some(time) if clock.now.wall.since(time) <= self.config.peers.max_absence_ms => {
+                self.doubt = None;
             }
-        } else if self.stage == Stage::Starting
-            && clock.fast_ms.unsigned_abs() > self.config.peers.max_absence_ms
+            // It has been beyond doubt until now, which counts as a block of this date would.
+            Some(time) if !was_in_doubt => {
+                self.first_block = Some(time);
+                self.decide(clock);
+                if let Some(doubt) = self.doubt {
+                    tracing::warn!("{}", explain(doubt, "f+1", &self.config));
+                    keep_in_doubt(&self.config, time)?;
+                }
+            }
+            _ => self.decide(clock),
+        }
+        if was_in_doubt && self.doubt.is_none() {
+            tracing::info!("no longer in doubt: the folder is confirmed, or the clock is right");
+        }
+        Ok(())
+    }
+
+    /// Comes before a block of this date is stored. If the clock went back with the disk, a block that is
+    /// ahead of it would make the folder look recent to a start with the right time.
+    pub(crate) fn fetching(&mut self, date: Timestamp, now: Now) -> Result<()> {
+        if self.stage == Stage::Starting
+            && self.doubt.is_none()
+            && !self.has_fetched_ahead
+            && Duration::from_millis(date.since(now.wall)) > origin::SKEW
+            && let Some(time) = self.cleared_time(now)
         {
-            self.open_the_case(clock)?;
+            keep_in_doubt(&self.config, time)?;
+            self.has_fetched_ahead = true;
         }
         Ok(())
     }
@@ -129,7 +171,14 @@ impl Judge {
     pub(crate) fn follow(&mut self, clock: Reading, last_block: Timestamp) -> Result<()> {
         let before = std::mem::replace(&mut self.offset, clock.offset());
         let jump_ms = u64::try_from(self.offset.saturating_sub(before)).unwrap_or(0);
-        if jump_ms <= self.config.peers.max_absence_ms || self.doubt.is_some() {
+        if jump_ms <= self.config.peers.max_absence_ms {
+            return Ok(());
+        }
+        // Until rule 6 is met, a fetched block must not speak for the folder.
+        if Some(last_block) > self.first_block {
+            self.review(clock)?;
+        }
+        if self.doubt.is_some() {
             return Ok(());
         }
         let Some(Doubt::Old { .. } | Doubt::Copy) = judge(&self.config, Some(last_block), clock)
@@ -246,6 +295,43 @@ mod tests {
                     assert!(judge.doubt().is_some(), "{note:?} {first_block:?}");
                 }
             }
+        }
+    }
+
+    #[test]
+    fn blocks_that_were_fetched_under_a_slow_clock_do_not_hide_the_age_of_a_folder() {
+        let fetched = TIME + Timestamp::DAY_MS;
+        for restarts in [false, true] {
+            let (_folder, config) = folder();
+            Note::Confirmed(TIME).write(&config.data).unwrap();
+            let mut judge = Judge::new(config.clone(), Some(TIME), clock(0, 0)).unwrap();
+            judge.fetching(fetched, clock(0, 0).now).unwrap();
+            if restarts {
+                judge = Judge::new(config, Some(fetched), clock(DAY_MS, 0)).unwrap();
+            }
+            judge.follow(clock(DAY_MS, 0), fetched).unwrap();
+            assert_eq!(judge.doubt(), Some(Doubt::Old { ms: Timestamp::DAY_MS }), "{restarts}");
+        }
+    }
+
+    #[test]
+    fn a_glitch_during_a_long_wait_leaves_no_doubt() {
+        let after = |days: i64, fast_ms| {
+            let wall = clock(days * DAY_MS + fast_ms, 0).now.wall;
+            Reading { now: Now { ms: (days * DAY_MS) as u64, wall }, fast_ms }
+        };
+        let old = Some(Timestamp(TIME.0 - Timestamp::DAY_MS));
+        for (note, block) in [(Note::Joined, Some(TIME)), (Note::Confirmed(TIME), old)] {
+            let (_folder, config) = folder();
+            note.write(&config.data).unwrap();
+            let mut judge = Judge::new(config.clone(), block, after(0, 0)).unwrap();
+            for (begins, ends) in [(1, 1), (2, 3), (4, 4)] {
+                judge.review(after(begins, DAY_MS)).unwrap();
+                assert!(judge.doubt().is_some());
+                judge.review(after(ends, 0)).unwrap();
+                assert_eq!(judge.doubt(), None, "{note:?} {begins}");
+            }
+            assert_eq!(Judge::new(config, block, after(4, 0)).unwrap().doubt(), None);
         }
     }
 

@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::Result;
 use tallyrun_consensus::{Bls, Certificates, Message, Verifier};
-use tallyrun_net::{Network, Receiver, Sender};
+use tallyrun_net::{Network, Receiver, Sender, Trouble};
 use tallyrun_protocol::{Committee, Urgency, ValidatorId, ValidatorKeys, View};
 use tokio::{runtime, time};
 
@@ -29,6 +29,8 @@ pub(crate) enum Finding {
     Started(View),
     /// This peer runs and does not answer, as one does that is in doubt or has lost its disk.
     Unknown(ValidatorId),
+    /// This peer runs and refuses a link, as one does that speaks another wire version.
+    Refused(ValidatorId),
     /// So many peers answered, and none showed a certificate.
     NotStarted { answered: usize },
 }
@@ -95,7 +97,14 @@ async fn probe(
             break;
         }
     }
-    Finding::NotStarted { answered: answered.len() }
+    let refuser = sender.links().into_iter().find(|(peer, link)| {
+        link.trouble == Some(Trouble::Refused)
+            && !answered.contains(peer)
+            && !founding.contains(peer)
+    });
+    refuser.map_or(Finding::NotStarted { answered: answered.len() }, |(peer, _)| {
+        Finding::Refused(peer)
+    })
 }
 
 /// A network's first views all time out, so for a while a TC is all that it can show.

@@ -86,6 +86,20 @@ async fn there_is_no_first_state_beside_a_peer_in_doubt() {
     }
 }
 
+/// Another genesis is refused just as another wire version is.
+#[tokio::test]
+async fn there_is_no_first_state_beside_a_peer_that_refuses_a_link() {
+    let (mut ours, mut theirs) = (Network::lay_out(4), Network::with_accounts(4, 2_000));
+    theirs.start(1, Hooks::default());
+    let mut config = ours.config(0).clone();
+    config.peers = theirs.config(0).peers.clone();
+    std::fs::remove_dir_all(&config.data).unwrap();
+    let outcome = tokio::task::spawn_blocking(move || init(&config)).await.unwrap();
+    let error = outcome.unwrap_err().to_string();
+    assert!(error.contains("validator 1 is running but refuses"), "{error}");
+    assert!(!ours.config(0).data.exists());
+}
+
 /// Two begin together, and the others as those are halfway and as they end.
 #[tokio::test]
 async fn founders_get_their_first_states_side_by_side_and_need_no_confirmation() {
