@@ -157,25 +157,29 @@ def test_a_price_that_is_pruned_is_not_guessed(desk):
         eventually(lambda: not desk.owed())
 
 
-def test_two_settlers_pay_nobody_more_than_it_is_owed_on_balance(distant_desk):
+@pytest.mark.parametrize("gain", [2_000_00, 3_000_00])
+def test_two_settlers_pay_nobody_more_than_it_is_owed_on_balance(distant_desk, gain):
     desk, members = distant_desk, range(20, 30)
     gains, loses = desk.empty_accounts(*members), desk.empty_accounts(*members)
     with desk.settler(), desk.settler("rival", validator=2):
         books = []
         for nth in range(len(members)):
             date = in_seconds(10 + 1.1 * nth)
-            books += bare(HOUSE, gains[nth], 2_000_00, date)
+            books += bare(HOUSE, gains[nth], gain, date)
             books += bare(loses[nth], HOUSE, 1_000_00, date)
         desk.send(books, VENUE)
         let_the_settler_pass(desk)
-        assert max(cash_of(desk, it) for it in gains) <= 1_000_00
+        assert max(cash_of(desk, it) for it in gains) <= gain - 1_000_00
         desk.fund({(it, t.CASH): 1_000_00 for it in loses})
         eventually(lambda: not desk.owed())
-    assert {cash_of(desk, it) for it in gains} == {2_000_00}
+    assert {cash_of(desk, it) for it in gains} == {gain}
 
 
-@pytest.mark.parametrize("lie", ["omits the loss", "reverses the loss", "stops a sale"])
-def test_one_validators_false_list_neither_frees_a_gain_nor_holds_up_a_sale(desk, lie):
+@pytest.mark.parametrize(
+    ("liar", "lie"),
+    [(0, "omits the loss"), (0, "reverses the loss"), (0, "stops a sale"), (1, "renames the loss")],
+)
+def test_one_validators_false_list_neither_frees_a_gain_nor_holds_up_a_sale(desk, liar, lie):
     (gains, loses), date = desk.empty_accounts(20, 20), in_seconds(6)
     loss, sale = bare(loses, HOUSE, 5_000_00, date), t.Book(HOUSE, 121, 3, 1, t.CASH, 100, date)
     desk.send([*bare(HOUSE, gains, 1_000_00, date), *loss, sale], VENUE)
@@ -186,11 +190,16 @@ def test_one_validators_false_list_neither_frees_a_gain_nor_holds_up_a_sale(desk
         net = listed.obligation
         if net.id != (sale.net if lie == "stops a sale" else loss[0].net):
             return [listed]
+        if lie == "renames the loss" and told:
+            return [listed]  # From now on the true loss is listed, and the false gain is not.
         told.append(lie)
+        stopped = replace(net, low=replace(net.low, mark=t.Mark.STOPPED))
+        other_id = bytes([net.id[0] ^ 1]) + net.id[1:]
         false = {
             "omits the loss": [],
             "reverses the loss": [replace(net, cash=-net.cash)],
-            "stops a sale": [replace(net, low=replace(net.low, mark=t.Mark.STOPPED))],
+            "stops a sale": [stopped],
+            "renames the loss": [replace(stopped, id=other_id, cash=-2 * net.cash)],
         }
         return [replace(listed, obligation=it) for it in false[lie]]
 
