@@ -10,4 +10,4 @@ State: fixed in part
 
 **Tests.** In `tests/test_folder.py`, `test_a_matched_trade_is_not_advised_as_rejected_after_the_journal_is_lost`.
 
-**Cost.** None. An instruction whose sese.020 is still beside it is answered "not sent" after such a loss, although the lost journal had sent it. That is open.
+**Cost.** None. An instruction whose sese.020 is still beside it is answered "not sent" after such a loss, although the lost journal had sent it. That is [FI37](fi37-not-sent-after-a-lost-journal.md).
