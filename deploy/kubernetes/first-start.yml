@@ -17,7 +17,7 @@ spec:
     seccompProfile: { type: RuntimeDefault }
   containers:
     - name: tallyrun
-      image: tallyrun:0.4.0
+      image: tallyrun:0.4.1
       args: [init]
       securityContext:
         allowPrivilegeEscalation: false
