@@ -12,4 +12,4 @@ State: open
 - **Cause.** A request's repeat is stored as an absolute time, now + 2Δ (`consensus/src/steps/availability.rs:258`). `note_echo` (`steps/round_trips.rs:41`) takes any nonce of the series, again and again.
 - **Fix.** Store when a request left, and compare that with the present Δ, as the view's timers do. The same is at `availability.rs:73,189,321`, `stretches.rs:92`, `catch_up.rs:125` and `fetching/blocks.rs:104`. The last can stop commits too.
 
-**Test.** `LI3TEST`, which is expected to fail.
+**Test.** `a_request_made_under_false_round_trips_is_repeated_soon_after_they_end`, which is expected to fail.
