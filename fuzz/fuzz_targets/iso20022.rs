@@ -39,7 +39,7 @@ fuzz_target!(|input: (u8, Vec<(u8, Result<u8, &[u8]>)>)| {
                 assert!(!digits.trim_matches('0').is_empty());
             }
         }
-        Err(Refusal { subject: Some(subject), reason }) => {
+        Err(Refusal { subject: Some(subject), reason, .. }) => {
             let answer = String::from_utf8(outgoing::rejection(subject, &reason).bytes).unwrap();
             let answer = roxmltree::Document::parse(&answer).unwrap();
             let reference = text_of(&answer, "AcctOwnrTxId").or(text_of(&answer, "CxlReqRef"));
