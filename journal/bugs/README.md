@@ -273,6 +273,20 @@ The letters of these ids name the part that was being tested.
 | [CL9](cl9-lists-of-a-cut-off-home.md) | While its home is cut off, a client's lists stand still, beyond `max_age` | open |
 | [CL10](cl10-empty-state-home.md) | With `XDG_STATE_HOME` set but empty, reads can go back | open |
 | [CL11](cl11-no-result-without-a-pass.md) | Where reads are closed, a client without a pass gets `Unknown` without a reason | open |
+| [CL12](cl12-cosigning-is-unchecked.md) | Python's co-signers sign a group that settles by half | fixed |
+| [CL13](cl13-again-signs-half-a-close-out.md) | `submit --again` signs half a close-out in a file that 0.4.0 began | fixed |
+| [CL14](cl14-valid-pkcs11-uri-refused.md) | valid PKCS#11 URIs are refused | fixed |
+| [CL15](cl15-two-slips-show-a-secret.md) | two slips still show a secret | fixed |
+| [CN1](cn1-what-remains-shown-as-settled.md) | A block showed what remained as settled | fixed |
+| [CN2](cn2-amounts-without-decimals.md) | Amounts without their decimals, and a cancellation called settled | fixed |
+| [CN3](cn3-green-beside-a-dead-validator.md) | A member's page stayed green beside a dead validator | fixed |
+| [CN4](cn4-one-page-counted-as-all.md) | One page was counted as the whole list | fixed |
+| [CN5](cn5-lookup-never-refreshed.md) | A lookup was never refreshed | fixed |
+| [CN6](cn6-carries-on-without-a-quorum.md) | "The network carries on" without a quorum | fixed |
+| [CN7](cn7-search-finds-too-much-or-nothing.md) | The search found too much, or nothing without a reason | fixed |
+| [CN8](cn8-one-side-of-an-own-obligation.md) | One side of an obligation between a member's own accounts | fixed |
+| [CN9](cn9-wrong-pass-in-silence.md) | A wrong pass got no message, or locked the tab | fixed |
+| [CN10](cn10-raw-errors-in-lookups.md) | Lookups showed the parser's errors | fixed |
 | [CO2](co2-jump-after-a-restart.md) | after a start, a jump of the clock was believed at once | fixed |
 | [CO3](co3-packing-stops.md) | One batch that does not compress stops all packing | open |
 | [CO4](co4-starter-costs-a-view.md) | A validator that starts an epoch behind costs a view | open |
@@ -300,8 +314,8 @@ The letters of these ids name the part that was being tested.
 | [FI3](fi3-a-correction-that-sorted-first.md) | A correction whose file sorted first became a second trade | fixed |
 | [FI4](fi4-a-repeat-was-called-rejected.md) | A repeated instruction was advised as rejected while it was matched | fixed |
 | [FI5](fi5-no-answer-for-a-wrong-account.md) | An instruction with another member's account got no answer | fixed |
-| [FI6](fi6-statement-says-free.md) | semt.017 calls a delivery against a second currency free of payment | open |
-| [FI7](fi7-funding-leaves-out-the-day.md) | `obligations --funding --until DATE` leaves out what is due on that day | open |
+| [FI6](fi6-a-paid-delivery-was-called-free.md) | A statement called a paid delivery free | fixed |
+| [FI7](fi7-funding-left-out-its-last-day.md) | `--funding --until DATE` left out most of that day | fixed |
 | [FI8](fi8-advices-skip-a-gap.md) | after the export is begun anew from a snapshot, confirmations are skipped in silence | fixed |
 | [FI9](fi9-again-doubled-a-resent-trade.md) | `--again` instructed a trade twice if its resend had failed too | fixed |
 | [FI10](fi10-a-second-request-was-dropped.md) | A second request to cancel was never sent | fixed |
@@ -311,11 +325,23 @@ The letters of these ids name the part that was being tested.
 | [FI14](fi14-a-waiver-stayed-pending.md) | `now` stayed `pending` for a waiver that had taken effect | fixed |
 | [FI15](fi15-a-row-ignored-its-asset.md) | A `settle` row's asset was not compared with its obligation's | fixed |
 | [FI16](fi16-a-removed-message-was-sent.md) | A message that was removed after exit 1 was sent all the same | fixed |
-| [FI17](fi17-funding-mixes-heights.md) | `--funding` can invent a need while the settler works | open |
+| [FI17](fi17-funding-invented-a-need.md) | `--funding` invented a need while trades settled | fixed |
 | [FI18](fi18-ctrl-c-was-lost.md) | A folder was signed and sent after Ctrl-C | fixed |
 | [FI19 = EX15](fi19-claims-from-a-part.md) | a member's own export loses, shrinks or invents claims on a dividend | fixed |
 | [FI20](fi20-trades-of-a-snapshot.md) | trades that were matched in an export's snapshot get no status, and no answer to a cancellation | fixed |
 | [FI21](fi21-again-swept-what-came-later.md) | `--again` repeated a sweep that a `settle` had overtaken | fixed |
+| [FI22](fi22-a-link-through-an-unreadable-correction.md) | A link through an unreadable correction made a second trade | fixed |
+| [FI23](fi23-again-sent-an-abandoned-version.md) | `--again` sent a version that its member had abandoned | fixed |
+| [FI24](fi24-tolerance-went-by-the-original.md) | `--tolerance` went by the refused original | fixed |
+| [FI25](fi25-a-request-under-an-old-name.md) | A request under an old name was neither sent nor answered | fixed |
+| [FI26](fi26-a-restored-folder-cancelled-again.md) | A restored folder sent a withdrawn request again | fixed |
+| [FI27](fi27-a-correction-beside-a-settled-trade.md) | A correction went beside a trade that had settled | fixed |
+| [FI28](fi28-a-lost-journal-rejected-a-matched-trade.md) | After a lost journal a matched trade was advised as rejected | fixed in part |
+| [FI29](fi29-again-rejected-an-accepted-txid.md) | `--again` answered an accepted `TxId` with a rejection | fixed |
+| [FI30](fi30-a-file-lifted-its-own-stop.md) | A file lifted its own stop | fixed |
+| [FI31](fi31-advices-need-the-network.md) | `iso advices` needs the network | intended |
+| [FI32](fi32-an-old-run-counted-as-several.md) | A large run of 0.4.0 counted as several | fixed |
+| [FI33](fi33-a-dividend-with-and-without-a-name.md) | A dividend could be paid both with and without a name | fixed |
 | [A test](gap-closed-by-queued-frames.md) | A test of gaps failed by chance, because its validator had no gap | fixed |
 | [LE1](le1-price-forgotten.md) | a restarted settler forgot the price, and paid a gain before its loss | fixed |
 | [LE2](le2-ring-beside-an-older-fail.md) | a ring never settled beside an older fail that was owed onward | fixed |
@@ -328,6 +354,9 @@ The letters of these ids name the part that was being tested.
 | [LI1](li1-one-liar-forks.md) | One liar of four forked the chain | fixed |
 | [LI2](li2-snapshot-erases-a-block.md) | a liar's true snapshot made every honest validator lose a block | fixed |
 | [LI3](li3-false-round-trips.md) | A liar's false round trips leave waits of 30 s after a healing | open |
+| [LI4](li4-idle-observers-raise-f.md) | beside idle observers, one liar stopped all payments | fixed |
+| [LI5](li5-forged-copies-stop-followers.md) | forged copies made blocks that followers could not get past | fixed |
+| [LI6](li6-unpaid-work-wraps.md) | a liar lowered its own count of unpaid work | fixed |
 | [OP1](op1-going-back.md) | After going back to 0.3.0, the validators that stopped first never rejoin | open |
 | [OP2](op2-alert-counts-observers.md) | `TallyrunNoValidatorToSpare` counts observers as validators | open |
 | [OP3](op3-backup-of-the-upgrade.md) | copies of 0.3.0's folders were not in doubt, and dropped a certified payment | fixed |
@@ -340,6 +369,7 @@ The letters of these ids name the part that was being tested.
 | [RE1](re1-latest.md) | After a restart, `/v1/latest` lacks the latest transactions | open |
 | [RE2](re2-read-in-a-stall.md) | With `execute_on = "commit"`, reads can fail during a stall | open |
 | [RE4](re4-stream-in-a-stall.md) | A stall of 30 s closes streams of blocks | open |
+| [RE5](re5-a-late-list-scaled-a-part.md) | A late list of assets scaled the part that `settle` signed | fixed |
 | [RE6](re6-follow-into-closed-pipe.md) | `notices --follow` does not end when its reader has gone | open |
 | [RE7](re7-committed-for-ever.md) | After a snapshot, a validator can say `committed` for ever to a client that keeps asking | open |
 | [RE8](re8-lookups-starve.md) | Lookups of envelopes that never left starve those of settled ones | open |
