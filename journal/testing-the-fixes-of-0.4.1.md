@@ -13,7 +13,7 @@ This page has how far each got, what the fixes cost, and the leads that nobody h
 | The fixes of files and the export | FI22 to FI32 | About 70 kills of folders, and a migration under 14 |
 | The fixes of doubt and clocks | OP11 to OP14 | 124 faults over 164 epochs, in one run beside 0.4.0, without a false `FORKED` |
 | The fixes of clients and groups | CL12 to CL15 | None of 2,472 groups that were signed settled by half |
-| The fixes of forks | None, but it was mostly reading | The proof's changes against the code, and four recorded attacks |
+| The fixes of forks | None, but it was mostly reading. Its leads brought three more fixes, and LI7 and LI8 | The proof's changes against the code, and four recorded attacks |
 | The fixes of the settler | None, but it was only reading and the recorded cases | |
 
 The readers judged three changed tests to be weaker. Two tests of clocks wait longer for a true correction, as the new rule does.

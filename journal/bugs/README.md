@@ -342,6 +342,11 @@ The letters of these ids name the part that was being tested.
 | [FI31](fi31-advices-need-the-network.md) | `iso advices` needs the network | intended |
 | [FI32](fi32-an-old-run-counted-as-several.md) | A large run of 0.4.0 counted as several | fixed |
 | [FI33](fi33-a-dividend-with-and-without-a-name.md) | A dividend could be paid both with and without a name | fixed |
+| [FI34](fi34-a-correction-outlives-a-denied-request.md) | A correction stays live if its original settles after all | open |
+| [FI35](fi35-a-link-to-a-file-without-a-txid.md) | A link only to a file whose `TxId` cannot be read makes a second trade | open |
+| [FI36](fi36-a-dividend-from-another-machine.md) | A dividend without a name overlooks one from another user or machine | open |
+| [FI37](fi37-not-sent-after-a-lost-journal.md) | After a lost journal, an instruction beside its sese.020 is answered "not sent" | open |
+| [FI38](fi38-a-rest-without-parc.md) | With `--from-opening`, the last part of a trade is confirmed without `PARC` | open |
 | [A test](gap-closed-by-queued-frames.md) | A test of gaps failed by chance, because its validator had no gap | fixed |
 | [LE1](le1-price-forgotten.md) | a restarted settler forgot the price, and paid a gain before its loss | fixed |
 | [LE2](le2-ring-beside-an-older-fail.md) | a ring never settled beside an older fail that was owed onward | fixed |
@@ -357,6 +362,8 @@ The letters of these ids name the part that was being tested.
 | [LI4](li4-idle-observers-raise-f.md) | beside idle observers, one liar stopped all payments | fixed |
 | [LI5](li5-forged-copies-stop-followers.md) | forged copies made blocks that followers could not get past | fixed |
 | [LI6](li6-unpaid-work-wraps.md) | a liar lowered its own count of unpaid work | fixed |
+| [LI7](li7-no-state-below-stranded-blocks.md) | stranded blocks are not served once no state below them is left | open |
+| [LI8](li8-interleaved-stranded-blocks.md) | validators that hold a gap between them cannot fill it | open |
 | [OP1](op1-going-back.md) | After going back to 0.3.0, the validators that stopped first never rejoin | open |
 | [OP2](op2-alert-counts-observers.md) | `TallyrunNoValidatorToSpare` counts observers as validators | open |
 | [OP3](op3-backup-of-the-upgrade.md) | copies of 0.3.0's folders were not in doubt, and dropped a certified payment | fixed |
@@ -365,6 +372,10 @@ The letters of these ids name the part that was being tested.
 | [OP7](op7-backup-while-behind.md) | After more than 2f disks are lost, the network does not go on if the newest backup was taken while catching up | open |
 | [OP8](op8-epoch-since-the-backups.md) | After all disks are lost, backups from before an epoch's end start no network | open |
 | [OP10](op10-status-counts-a-seat-twice.md) | `status` counts a URL that is listed twice as two validators | open |
+| [OP11](op11-fetched-blocks-hide-an-image.md) | blocks fetched under a slow clock hid an old image | fixed |
+| [OP12](op12-slow-boot-stops-payments.md) | slow clocks at a boot stopped all payments for minutes | open |
+| [OP13](op13-init-beside-an-older-peer.md) | `init` succeeded beside a running peer of 0.3.0 | fixed |
+| [OP14](op14-glitch-leaves-a-doubt.md) | a glitch left waiting validators in doubt for good | fixed |
 | [PR1](pr1-lost-checkpoint.md) | one skipped checkpoint made an epoch's earlier results unprovable | fixed |
 | [RE1](re1-latest.md) | After a restart, `/v1/latest` lacks the latest transactions | open |
 | [RE2](re2-read-in-a-stall.md) | With `execute_on = "commit"`, reads can fail during a stall | open |
