@@ -188,6 +188,17 @@ def test_too_many_silent_validators_are_no_quorum(desk, page):
     expect_diagnosis(page, "Healthy", "good")
 
 
+def test_a_suspect_that_still_votes_counts_towards_the_quorum(desk, page):
+    validators = [
+        seat | {"connected": True, "active": seat["id"] != 2, "catching_up": False}
+        for seat in desk.network.get(0, "/v1/validators")
+    ]
+    validators[3]["misbehaviour"] = "double_vote"
+    page.route("**/v1/validators", lambda route: route.fulfill(json=validators))
+    page.goto(desk.network.urls[0])
+    expect(page.locator("#diagnosis")).to_contain_text("The network carries on")
+
+
 def test_the_search_takes_accounts_and_names_whole_and_says_what_nets_lack(desk, page):
     date = in_seconds(2 * DAY)
     match(desk, (30, 130), (1, 101), "SALE-2300", 1, 100, date)

@@ -76,6 +76,7 @@ def test_a_dividend_is_not_written_both_with_and_without_a_name(company):
     named, unnamed = f"{company.dividend(101, 'named')} --event Q1", company.dividend(101, "plain")
     desk.run(f"{company.dividend(101, 'trial')} --event Q1")
     assert "written with --event Q1" in desk.complaint(unnamed)
+    assert "written with --event Q1" in desk.complaint(f"{unnamed} --same")
     company.change_machines()
     desk.run(unnamed)
     assert "written without a name" in desk.complaint(named)

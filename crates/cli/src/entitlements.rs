@@ -63,7 +63,7 @@ pub(crate) struct Args {
     #[arg(long, conflicts_with = "event")]
     same: bool,
     /// It is not the one with this time and rate that was written or paid before, where only one of the two has a name
-    #[arg(long, conflicts_with = "same")]
+    #[arg(long)]
     another: bool,
     /// Where to write the files
     #[arg(long, value_name = "FOLDER")]
@@ -164,7 +164,7 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<Exit> {
     let has_begun = distribution.has_begun_in(&args.out)?;
     let reference = &reference(terms);
     let dividend = Dividend { id: terms, reference, from: args.from, payer, folder: &args.out };
-    if !(has_begun || args.same || args.another)
+    if !(has_begun || args.another)
         && let Some(other) =
             dividend.namesake(args.event.as_deref(), &export, session.memory).await?
     {

@@ -36,6 +36,7 @@ export function diagnose({ status, validators: seats, metrics, stalledS }) {
   const [up, quorum] = [validators.length - failed.length, quorumOf(validators.length)];
   const connected = validators.filter((validator) => validator.connected).length;
   const behind = validators.filter((validator) => validator.catching_up);
+  const votingSuspects = failed.filter((it) => it.misbehaviour && it.connected && it.active);
   const isStalled = stalledS > STALL_S;
 
   if (health.reason?.startsWith("this validator's chain differs")) {
@@ -68,7 +69,7 @@ export function diagnose({ status, validators: seats, metrics, stalledS }) {
     );
   }
   // A stall that waits for those who are catching up is named below, with its age.
-  if (up < quorum && !(isStalled && behind.length > 0)) {
+  if (up + votingSuspects.length < quorum && !(isStalled && behind.length > 0)) {
     return bad(
       "No quorum",
       `${troubles(failed)}. ${up} of ${validators.length} are up, and it takes ${quorum} to commit.`,
