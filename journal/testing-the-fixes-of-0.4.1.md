@@ -13,11 +13,15 @@ This page has how far each got, what the fixes cost, and the leads that nobody h
 | The fixes of files and the export | FI22 to FI32 | About 70 kills of folders, and a migration under 14 |
 | The fixes of doubt and clocks | OP11 to OP14 | 124 faults over 164 epochs, in one run beside 0.4.0, without a false `FORKED` |
 | The fixes of clients and groups | CL12 to CL15 | None of 2,472 groups that were signed settled by half |
+| The second fixes of files, and those of the console and of LI4 to LI6 | FI40 to FI42, CN11, CN12 | The recorded cases, and cutting off two abusive observers |
 | The fixes of forks | None, but it was mostly reading. Its leads brought three more fixes, and LI7 and LI8 | The proof's changes against the code, and four recorded attacks |
 | The fixes of the settler | None, but it was only reading and the recorded cases | |
 
 The readers judged three changed tests to be weaker. Two tests of clocks wait longer for a true correction, as the new rule does.
 The old network fakes its files' times of birth, and so does not test the rule that reads them.
+The new random test of a folder excuses a missing rejection for any version of an accepted `TxId`, which only retries need.
+
+Nobody else has yet tried the fixes of OP11 to OP14, CL12 to CL15, FI40 and CN12, or the later ones of stranded blocks.
 
 ## What the fixes cost
 

@@ -287,6 +287,8 @@ The letters of these ids name the part that was being tested.
 | [CN8](cn8-one-side-of-an-own-obligation.md) | One side of an obligation between a member's own accounts | fixed |
 | [CN9](cn9-wrong-pass-in-silence.md) | A wrong pass got no message, or locked the tab | fixed |
 | [CN10](cn10-raw-errors-in-lookups.md) | Lookups showed the parser's errors | fixed |
+| [CN11](cn11-members-page-invents-a-need.md) | The member's page can invent a funding need while trades settle | open |
+| [CN12](cn12-no-quorum-while-committing.md) | The console said "No quorum" while payments were certified | fixed |
 | [CO2](co2-jump-after-a-restart.md) | after a start, a jump of the clock was believed at once | fixed |
 | [CO3](co3-packing-stops.md) | One batch that does not compress stops all packing | open |
 | [CO4](co4-starter-costs-a-view.md) | A validator that starts an epoch behind costs a view | open |
@@ -347,6 +349,9 @@ The letters of these ids name the part that was being tested.
 | [FI36](fi36-a-dividend-from-another-machine.md) | A dividend without a name overlooks one from another user or machine | open |
 | [FI37](fi37-not-sent-after-a-lost-journal.md) | After a lost journal, an instruction beside its sese.020 is answered "not sent" | open |
 | [FI38](fi38-a-rest-without-parc.md) | With `--from-opening`, the last part of a trade is confirmed without `PARC` | open |
+| [FI40](fi40-same-paid-claims-again.md) | `entitlements --same` paid a named dividend's claims again | fixed |
+| [FI41](fi41-again-rejects-an-accepted-request.md) | `--again` can answer an accepted request to cancel with `Rjctd`, if its refused first version is still in the folder | open |
+| [FI42](fi42-correction-after-a-part.md) | A correction of a trade that was cancelled after settling in part is sent in full | open |
 | [A test](gap-closed-by-queued-frames.md) | A test of gaps failed by chance, because its validator had no gap | fixed |
 | [LE1](le1-price-forgotten.md) | a restarted settler forgot the price, and paid a gain before its loss | fixed |
 | [LE2](le2-ring-beside-an-older-fail.md) | a ring never settled beside an older fail that was owed onward | fixed |
