@@ -59,7 +59,7 @@ def test(c):
             time.sleep(random.random() * 0.03)
 
     [threading.Thread(target=pay, args=[3], daemon=True).start() for _ in range(12)]
-    for _ in range(8):
+    for _ in range(40):
         time.sleep(2)
         sh(
             f"nft 'table ip t {{ chain c {{ type filter hook input priority 0; udp sport != {PORT + 16}-{PORT + 18} drop; udp dport != {PORT + 16}-{PORT + 18} drop; }}; }}'"
