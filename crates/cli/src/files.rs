@@ -76,7 +76,7 @@ fn put(
     placed.and_then(|()| sync_folder_of(path))
 }
 
-fn sync_folder_of(path: &Path) -> io::Result<()> {
+pub(crate) fn sync_folder_of(path: &Path) -> io::Result<()> {
     File::open(std::path::absolute(path)?.with_file_name(""))?.sync_all()
 }
 
