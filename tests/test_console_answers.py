@@ -101,6 +101,61 @@ def test_transactions_have_the_command_lines_amounts_and_words(desk, page):
     assert latest.evaluate("it => it.scrollWidth <= it.clientWidth")
 
 
+def test_governance_keys_and_seats_have_the_command_lines_words(desk, page):
+    """A stranger signs each, so none takes effect."""
+    desk.run("keys new new.key")
+
+    def proven(purpose: str) -> str:
+        return desk.run(f"keys prove new.key {purpose}").strip()
+
+    credentials = desk.run("keys credentials validator-0/validator.key --address new:1")
+    (desk.network.folder / "new.json").write_text(credentials)
+    work = f"--max-block-work {2**30} --max-lane-work {2**28} --max-uncertified-work {2**31}"
+    page.set_viewport_size({"width": 1280, "height": 980})
+    page.goto(desk.network.urls[0])
+    latest = page.locator("#latest")
+    for words in [
+        f"govern admit-party newcomer venue {proven('--admission venue')}",
+        "govern set-quotas 7 --accounts 1 --holdings 2 --assets 3 --instructions 4"
+        f" --work-per-day {2**64 - 1}",
+        "govern suspend 7",
+        "govern reinstate 7 --motion 5",
+        "govern withdraw 5",
+        "govern admit-observer newcomer new.json",
+        "govern change-validators --remove 3 --allow-lower-f",
+        "govern expel 3 --allow-lower-f",
+        f"govern set-parameters --max-skew-ms 900 {work}",
+        "govern raise-protocol 2",
+        "govern set-clock --ahead-s 90",
+        f"govern change-governors --add {proven('--governor')} --threshold 1",
+        f"upkeep rotate-key 7 {proven('--signing 7')}",
+        f"upkeep set-recovery-key 7 {proven('--recovery 7')}",
+    ]:
+        _, said = desk.run(f"{words} {desk.key(8)}", (3,)).splitlines()[0].split(": ", 1)
+        expect(latest).to_contain_text(said.replace(" (validator-3)", ""))
+        assert latest.evaluate("it => it.scrollWidth <= it.clientWidth")
+
+
+def test_a_trade_that_settles_while_the_page_reads_shows_no_lack(desk, page):
+    seller, buyer = zip((34, 35), desk.empty_accounts(34, 35), strict=True)
+    desk.fund({(seller[1], 5): 10, (buyer[1], t.CASH): 90_00})
+    match(desk, seller, buyer, "EXACT", 10, 90_00, in_seconds(0))
+    eventually(lambda: desk.network.get(0, "/v1/obligations?member=34&due=true"))
+
+    def settle_first(route):
+        page.route("**/v1/obligations?*", lambda later_reading: later_reading.abort())
+        height = settle(desk, 34)
+        route.continue_(url=f"{route.request.url}&min_height={height}")
+
+    # The request that is held up must not time out.
+    page.add_init_script("AbortSignal.timeout = () => undefined")
+    page.route(f"**/v1/accounts/{seller[1]}?*", settle_first, times=1)
+    page.goto(f"{desk.network.urls[0]}/member.html?member=34")
+    expect(rows(page, "fails")).to_contain_text("EXACT")
+    assert rows(page, "funding").all_inner_texts() == []
+    assert "lack" not in rows(page, "fails").inner_text()
+
+
 def test_a_member_with_long_lists_is_told_of_news_and_of_a_dead_validator(desk, page):
     """The page's date stands still and its long timers never fire, so its pause never ends."""
     book_nets(desk, 40, range(41, 71), 1_000)

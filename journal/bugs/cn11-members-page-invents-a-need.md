@@ -1,11 +1,15 @@
 # CN11: The member's page can invent a funding need while trades settle
 
-State: open
+State: fixed
 
-**Who found it.** The tester of the second fixes of files and the console. No fix has been tried; what follows is that report.
+**Found by** the tester of the second fixes of files and the console.
 
-- Promise: N107; debts.js says that the sums are the command's.
-- Seen: a seller with exactly its 6,000 shares is shown "1 position to fund" (gives 1,151, has 1,145, needs 6). The command, asked beside it, never names a need. Control: no settler.
-- Cause: console/member/tables.js `Desk.of` reads balances after the lists; 91d88a63 mended only the command.
+**How it showed.** A seller with exactly its 6,000 shares was shown "1 position to fund" while its sales settled.
 
-**Test.** [`cn11_members_page_invents_a_need.py`](../../tests/known-bugs/cn11_members_page_invents_a_need.py), which is expected to fail.
+**Cause.** The page read the balances after the list of obligations, so a trade that settled in between counted twice. In the same way, a fail that had just settled got the reason "we lack securities".
+
+**Fix.** After any accounts, the page reads the notices that have come since it began. It sums what each account owed at the height of its balance, as the command does. A fail that has changed meanwhile shows that in place of a reason.
+
+**Test.** `test_a_trade_that_settles_while_the_page_reads_shows_no_lack` in `tests/test_console_answers.py`, which settles the trade between the two requests.
+
+**Cost.** One more request for each reading, and the new notices.

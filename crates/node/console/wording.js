@@ -3,9 +3,6 @@
 import { amount, symbol } from "./assets.js";
 import { count, date, html, plural, words } from "./page.js";
 
-/** Keys and signatures are longer, and are cut. */
-const LONGEST_DETAIL = 64;
-
 const LEVELS = { settled: "good", done: "good", matched: "good", pending: "unknown", due: "unknown" };
 
 export const verdict = (name) => html("span", { "data-level": LEVELS[name] ?? "warning" }, words(name));
@@ -49,7 +46,7 @@ export function describe(kind, fields) {
       link("member", counterparty, `${counterparty}`),
     ];
   }
-  return UPKEEP[kind]?.(fields) ?? [`${words(kind)} `, html("small", {}, details(fields))];
+  return UPKEEP[kind]?.(fields) ?? words(kind);
 }
 
 const UPKEEP = {
@@ -85,19 +82,44 @@ const UPKEEP = {
     const act = mark.waived ? (mark.waived.last ? "ends" : "gives up") : acts[mark];
     return [named("member", member), ` ${act} obligation ${obligation}`];
   },
+  rotate_key: ({ party, key }) => `give party ${party} the key ${key.key}`,
+  set_recovery_key: ({ party, key }) => `give party ${party} the recovery key ${key.key}`,
+  propose: ({ decision }) => `propose to ${describeDecision(decision)}`,
+  approve: ({ motion, decision }) => `approve motion ${motion}, to ${describeDecision(decision)}`,
+  withdraw: ({ motion }) => `withdraw the approval of motion ${motion}`,
+  replace_credentials: ({ validator, credentials }) => `give seat ${validator} ${describeCredentials(credentials)}`,
+  declare_protocol: ({ validator, protocol }) =>
+    `declare that validator ${validator} supports protocol version ${protocol}`,
 };
 
-const shorten = (text) => (text.length > LONGEST_DETAIL ? `${text.slice(0, LONGEST_DETAIL)}…` : text);
+const DECISIONS = {
+  admit_party: ({ name, role, key }) => `admit ${name} as ${role}, with the key ${key.key}`,
+  set_quotas: ({ party, quotas: { accounts, holdings, assets, instructions, work_per_day } }) =>
+    `give party ${party} quotas of ${accounts} accounts, ${holdings} holdings, ${assets} assets, ` +
+    `${instructions} instructions, ${work_per_day} work a day`,
+  suspend: ({ party }) => `suspend party ${party}`,
+  reinstate: ({ party }) => `reinstate party ${party}`,
+  change_governors: ({ add, remove, threshold }) =>
+    `add ${list(add.map(({ key }) => key))} to the governors, remove ${list(remove)}, and let any ${threshold} decide`,
+  reconfigure: ({ change }) => describeDecision(change),
+  admit_observer: ({ name, credentials }) => `admit ${name} as an observer, with ${describeCredentials(credentials)}`,
+  change_validators: ({ add, remove }) => `add ${list(add)} to the validators, and remove ${list(remove)}`,
+  expel: ({ validator }) => `expel seat ${validator}`,
+  set_parameters: ({ parameters }) =>
+    `set the parameters to ${list(Object.entries(parameters).map((parameter) => parameter.join(" ")))}`,
+  raise_protocol: ({ protocol }) => `raise the protocol version to ${protocol}`,
+  set_clock: ({ ahead_ms }) => `keep block time ${ahead_ms / 1000} s ahead of true time`,
+};
 
-const details = (fields) =>
-  Object.entries(fields)
-    .filter(([name, value]) => name !== "proof" && value !== null)
-    .map(([name, value]) =>
-      typeof value === "object"
-        ? `${words(name)} (${details(value)})`
-        : `${words(name)} ${shorten(`${value}`)}`,
-    )
-    .join(", ");
+function describeDecision(decision) {
+  const [[kind, fields]] = Object.entries(decision);
+  return DECISIONS[kind]?.(fields) ?? words(kind);
+}
+
+const describeCredentials = ({ identity, voting_key, address }) =>
+  `the identity key ${identity.key}, the voting key ${voting_key} and the address ${address ?? "that it has"}`;
+
+const list = (items) => items.join(", ") || "nobody";
 
 export const link = (kind, id, text = count(id)) => html("a", { href: `#${kind}/${id}` }, text);
 

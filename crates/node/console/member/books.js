@@ -29,6 +29,9 @@ async function lastNotices(member, end, known) {
 
 export class Books {
   #accounts = new Map();
+  /** By obligation and then by height, what remained of it after each notice since the lists' reading began. */
+  #changes = new Map();
+  #nextNotice;
 
   /** `earlier` are the same member's books, if there are any. */
   static async read(member, parties, earlier) {
@@ -45,16 +48,51 @@ export class Books {
     return this.parties[member]?.name ?? `member ${member}`;
   }
 
+  /** Trades may have settled since the lists were read, so this also finds out which. */
   async readAccounts(ids) {
     const unread = [...new Set(ids)].filter((id) => !this.#accounts.has(id));
+    if (unread.length === 0) return;
+    const read = new Map();
     const readInTurn = async () => {
       while (unread.length > 0) {
         const id = unread.pop();
-        const { account } = (await patiently(`v1/accounts/${id}?${WAIT}`)).state;
-        this.#accounts.set(id, account && withMaps(account));
+        const { state, proof } = await patiently(`v1/accounts/${id}?${WAIT}`);
+        read.set(id, state.account && { ...withMaps(state.account), height: checkpointOf(proof).height });
       }
     };
     await Promise.all(Array.from({ length: READS_AT_ONCE }, readInTurn));
+    await this.#readChanges();
+    for (const [id, account] of read) this.#accounts.set(id, account);
+  }
+
+  async #readChanges() {
+    const end = Number((await patiently("v1/parties"))[this.member].notices);
+    let next = this.#nextNotice ?? Number(this.parties[this.member].notices);
+    while (next < end) {
+      const page = await patiently(`v1/members/${this.member}/notices?from=${next}&${WAIT}`);
+      if (page.length === 0) throw new Error("its latest notices are not certified");
+      for (const { notice, proof } of page) this.#noteChanges(notice, checkpointOf(proof).height);
+      next += page.length;
+    }
+    this.#nextNotice = next;
+  }
+
+  #noteChanges({ events = [] }, height) {
+    for (const { change, obligation } of events.flatMap(({ what }) => what.obligation ?? [])) {
+      if (!this.#changes.has(obligation.id)) this.#changes.set(obligation.id, new Map());
+      this.#changes.get(obligation.id).set(height, ends(change, obligation) ? null : obligation);
+    }
+  }
+
+  hasChanged({ id }) {
+    return this.#changes.has(id);
+  }
+
+  /** What remained of a listed obligation when that account was read, or null if it had ended. */
+  whenRead(obligation, account) {
+    const { height } = this.account(account);
+    const change = [...(this.#changes.get(obligation.id) ?? [])].findLast(([since]) => since <= height);
+    return change ? change[1] : obligation;
   }
 
   account(id) {
@@ -66,6 +104,9 @@ export class Books {
     return (account?.holdings.get(asset) ?? 0n) - (account?.held.get(asset) ?? 0n);
   }
 }
+
+const ends = (change, { quantity, cash }) =>
+  change === "waived" || change === "lapsed" || (change === "settled" && quantity === "0" && cash === "0");
 
 function withMaps(account) {
   const byAsset = (list) => new Map(list.map(({ asset, amount }) => [asset, BigInt(amount)]));

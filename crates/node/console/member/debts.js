@@ -34,11 +34,30 @@ export function reasons(obligation, books) {
   return found;
 }
 
-/** The sums for each account and asset of the member in which it gives more than it gets. */
-export function netDebts(obligations, member) {
+/** Each account and asset of the member that has too little for all of these. It reads those accounts. */
+export async function fundingNeeds(obligations, books) {
+  const own = obligations.flatMap(gains).filter(({ side }) => side.member === books.member);
+  const debtors = new Set(netDebts(own).map(({ account }) => account));
+  await books.readAccounts(debtors);
+  const gainsWhenRead = (listed, account) => {
+    const obligation = debtors.has(account) && books.whenRead(listed, account);
+    return obligation ? gains(obligation).filter(({ side }) => side.account === account) : [];
+  };
+  const accountsOf = ({ low, high }) => [...new Set([low.account, high.account])];
+  const owed = obligations.flatMap((listed) => accountsOf(listed).flatMap((id) => gainsWhenRead(listed, id)));
+  const withBalance = (debt) => {
+    const has = books.available(debt.account, debt.asset);
+    return { ...debt, has, needs: debt.gives - debt.gets - has };
+  };
+  return netDebts(owed)
+    .map(withBalance)
+    .filter(({ needs }) => needs > 0n);
+}
+
+/** The sums for each account and asset in which more is given than got. */
+function netDebts(allGains) {
   const sums = new Map();
-  for (const { side, asset, gain } of obligations.flatMap(gains)) {
-    if (side.member !== member) continue;
+  for (const { side, asset, gain } of allGains) {
     const key = `${side.account} ${asset}`;
     if (!sums.has(key)) sums.set(key, { account: side.account, asset, gives: 0n, gets: 0n });
     if (gain < 0n) sums.get(key).gives -= gain;

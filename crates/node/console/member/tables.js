@@ -3,7 +3,7 @@
 import { amount, symbol, symbols } from "../assets.js";
 import { MOST_ITEMS } from "../lists.js";
 import { count, date, html, table, words } from "../page.js";
-import { gains, netDebts, reasons } from "./debts.js";
+import { fundingNeeds, gains, reasons } from "./debts.js";
 
 const ROWS = 50;
 const MOST_ACCOUNTS = 200;
@@ -152,17 +152,11 @@ export class Desk {
     const open = owed.filter(({ obligation }) => !obligation.due_since);
     const byTonight = owed.filter(({ time }) => time < tomorrow).map(({ obligation }) => obligation);
     const hasAllOfToday = owed.length < MOST_ITEMS || owed.at(-1).time >= tomorrow;
-    const debts = hasAllOfToday ? netDebts(byTonight, books.member) : [];
-    await books.readAccounts(debts.map(({ account }) => account));
-    for (const debt of debts) {
-      debt.has = books.available(debt.account, debt.asset);
-      debt.needs = debt.gives - debt.gets - debt.has;
-    }
     const ofOthers = books.others.filter(({ instruction }) => instruction.member !== books.member);
     return Object.assign(new Desk(), {
       books,
       hasAllOfToday,
-      needs: debts.filter(({ needs }) => needs > 0n),
+      needs: hasAllOfToday ? await fundingNeeds(byTonight, books) : [],
       fails: owed.filter(({ obligation }) => obligation.due_since),
       today: open.filter(({ time }) => time < tomorrow),
       later: open.filter(({ time }) => time >= tomorrow),
@@ -205,6 +199,8 @@ export class Desk {
   }
 
   #why(deal) {
+    // The balances may be those that its own settlement has left.
+    if (this.books.hasChanged(deal.obligation)) return toned("unknown", "has just changed");
     const found = reasons(deal.obligation, this.books);
     const shown = found.map(({ isOurs, text }) => toned(isOurs ? "bad" : "warning", text));
     if (found.length === 0) shown.push(toned("unknown", "funded, and waits for a settler"));
