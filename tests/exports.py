@@ -32,5 +32,12 @@ def snapshot(desk: Desk) -> Path:
 
 
 def take_back_to_format_11(database: str) -> None:
-    columns = "DROP IF EXISTS opening_quantity, DROP IF EXISTS opening_cash"
-    ask(database, f"ALTER TABLE written_obligations {columns}; UPDATE progress SET format = 11")
+    """It undoes as much of the step to format 12 as that needs to run again."""
+    undo = """
+        ALTER TABLE written_obligations DROP opening_quantity, DROP opening_cash;
+        ALTER TABLE opening_instructions RENAME TO left_over;
+        ALTER TABLE shards DROP turn;
+        DROP INDEX books_by_net, sides_by_obligation;
+        UPDATE progress SET format = 11"""
+    if ask(database, "SELECT format FROM progress") != "11":
+        ask(database, undo)

@@ -9,15 +9,15 @@ from collections.abc import Iterator
 from pathlib import Path
 from urllib.parse import urlsplit
 
-from devnet import eventually
+from devnet import PATIENCE, eventually
 from outside import ports
-from readers import ask
 
 POOL = 12
 
 
 class Pooler:
-    def __init__(self, folder: Path, port: int) -> None:
+    def __init__(self, folder: Path, port: int, size: int) -> None:
+        self._size = size
         self.config, self._port = folder / "pooler.ini", port
         self.url = f"postgresql://anybody@127.0.0.1:{port}/books"
 
@@ -27,21 +27,25 @@ class Pooler:
             f"[databases]\nbooks = host={server.hostname} port={server.port} "
             f"dbname={server.path[1:]} user={server.username} password={server.password}\n"
             f"[pgbouncer]\nlisten_addr = 127.0.0.1\nlisten_port = {self._port}\nunix_socket_dir =\n"
-            f"auth_type = any\npool_mode = transaction\ndefault_pool_size = {POOL}\n"
+            f"auth_type = any\npool_mode = transaction\ndefault_pool_size = {self._size}\n"
             "admin_users = anybody\n"
         )
 
     def fail_over_to(self, database: str) -> None:
         """Clients stay connected. Their transactions that have begun end where they are."""
         self.configure(database)
-        ask(self.url.replace("/books", "/pgbouncer"), "RELOAD")
+        self.command("RELOAD")
+
+    def command(self, words: str) -> None:
+        console = self.url.replace("/books", "/pgbouncer")
+        subprocess.run(["psql", console, "-Xqc", words], check=True, timeout=PATIENCE)
 
 
 @contextlib.contextmanager
-def pooler_of(database: str) -> Iterator[Pooler]:
+def pooler_of(database: str, size: int = POOL) -> Iterator[Pooler]:
     with ports.claim(1, least=30_000) as port, tempfile.TemporaryDirectory() as folder:
         Path(folder).chmod(0o755)
-        pooler = Pooler(Path(folder), port)
+        pooler = Pooler(Path(folder), port, size)
         pooler.configure(database)
         user = ["-u", "postgres"] if os.geteuid() == 0 else []
         program = shutil.which("pgbouncer") or "/usr/sbin/pgbouncer"

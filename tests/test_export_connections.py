@@ -13,6 +13,7 @@ import pytest
 import trustme
 
 from devnet import PATIENCE, TALLYRUN, Devnet, eventually
+from outside import ports
 from pooler import POOL, pooler_of
 from readers import Postgres, ask
 
@@ -47,6 +48,7 @@ def server_files():
 def postgres(server_files):
     own = server_files / "server.pem"
     settings = ["ssl=on", f"ssl_cert_file={own}", f"ssl_key_file={own}"]
+    settings.append("ssl_max_protocol_version=TLSv1.2")
     with contextlib.closing(Postgres(*settings)) as postgres:
         yield postgres
 
@@ -172,6 +174,13 @@ def test_the_password_is_found_where_psql_finds_it(network, books, tmp_path):
     [
         ("PGSSLMODE", "requird", ""),
         ("PGSERVICE", "books", ""),
+        ("PGSERVICE", "books", "?sslmode=disable"),
+        ("PGSSLCERT", "own.pem", ""),
+        ("PGSSLCERTMODE", "require", ""),
+        ("PGSSLNEGOTIATION", "direct", ""),
+        ("PGSSLMAXPROTOCOLVERSION", "TLSv1.1", ""),
+        ("PGMINPROTOCOLVERSION", "3.2", ""),
+        ("PGCONNECT_TIMEOUT", "soon", ""),
         ("PGGSSENCMODE", "require", ""),
         ("PGREQUIREAUTH", "scram-sha-256", ""),
         ("PGSSLCRL", "revoked.pem", "?sslmode=require"),
@@ -187,3 +196,70 @@ def test_a_demand_that_cannot_be_met_is_refused_by_name(network, books, name, va
 def test_channel_binding_that_is_demanded_is_not_passed_over(network, books):
     status, errors = export_once(network, books, PGCHANNELBINDING="require")
     assert status == 1 and "channel binding" in errors
+
+
+def test_the_export_goes_where_the_variables_send_psql(network, books):
+    ask(books, "CREATE SCHEMA ledger")
+    server = urlsplit(books)
+    variables = {
+        "PGHOST": server.hostname,
+        "PGPORT": server.port,
+        "PGUSER": server.username,
+        "PGPASSWORD": server.password,
+        "PGDATABASE": server.path[1:],
+        "PGOPTIONS": "-csearch_path=ledger",
+    }
+    status, errors = export_once(network, "postgresql://", **variables)
+    assert status == 0, errors
+    assert ask(books, "SELECT schemaname FROM pg_tables WHERE tablename = 'progress'") == "ledger"
+
+
+def test_only_the_wanted_kind_of_server_will_do(network, books):
+    for kind in "standby", "read-only":
+        status, errors = export_once(network, books, PGTARGETSESSIONATTRS=kind)
+        assert status == 1 and "target_session_attrs" in errors
+    for kind in "primary", "prefer-standby":
+        assert export_once(network, f"{books}?target_session_attrs={kind}")[0] == 0
+
+
+def test_an_at_sign_in_an_option_does_not_begin_the_host(network, books, server_files):
+    server = urlsplit(books)
+    place = f"{server.hostname}:{server.port}"
+    login = f"user={server.username}&password={server.password}"
+    url = f"postgresql://{place}{server.path}?sslmode=require&{login}&application_name=a@{place}"
+    assert "certificate" in export_once(network, url)[1]
+    assert export_once(network, url, PGSSLROOTCERT=server_files / "authority.pem")[0] == 0
+
+
+def test_no_older_version_of_tls_is_used_than_was_asked_for(network, books, server_files):
+    url = f"{books}?sslmode=require&sslrootcert={server_files}/authority.pem"
+    status, errors = export_once(network, url, PGSSLMINPROTOCOLVERSION="TLSv1.3")
+    assert status == 1 and "TLS" in errors
+    assert export_once(network, url, PGSSLMINPROTOCOLVERSION="TLSv1.2")[0] == 0
+
+
+def test_the_users_own_authority_takes_the_place_of_the_systems(
+    network, books, server_files, tmp_path
+):
+    (folder := tmp_path / ".postgresql").mkdir()
+    url = f"{books}?sslmode=verify-full"
+    variables = {"HOME": tmp_path, "SSL_CERT_FILE": server_files / "authority.pem"}
+    shutil.copy(server_files / "stranger.pem", folder / "root.crt")
+    assert "certificate" in export_once(network, url, **variables)[1]
+    shutil.copy(server_files / "authority.pem", folder / "root.crt")
+    assert export_once(network, url, **variables)[0] == 0
+    (folder / "root.crl").touch()
+    assert "root.crl" in export_once(network, url, **variables)[1]
+
+
+def test_each_host_gets_its_own_fallback_and_password(network, books, tmp_path):
+    """No certificate is trusted here, so `prefer` must fall back to the clear."""
+    server, file = urlsplit(books), tmp_path / "passwords"
+    with ports.claim(1, least=30_000) as closed:
+        file.write_text(f"*:{closed}:*:*:wrong\n*:*:*:*:{server.password}\n")
+        file.chmod(0o600)
+        up, down = f"localhost:{server.port}", f"localhost:{closed}"
+        for hosts in f"{up},{down}", f"{down},{up}":
+            url = f"postgresql://{server.username}@{hosts}{server.path}?sslmode=prefer"
+            status, errors = export_once(network, url, PGPASSFILE=file)
+            assert status == 0, errors

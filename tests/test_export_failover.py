@@ -21,9 +21,9 @@ GATE = """
     CREATE FUNCTION wait() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
         WHILE NOT (SELECT is_called FROM gate) LOOP PERFORM pg_sleep(0.05); END LOOP;
         RETURN NULL; END $$;
-    CREATE CONSTRAINT TRIGGER gate AFTER UPDATE ON progress
-        INITIALLY {} FOR EACH ROW WHEN (NEW.height >= {}) EXECUTE FUNCTION wait()"""
-AT_THE_GATE = "SELECT pid FROM pg_stat_activity WHERE wait_event = 'PgSleep'"
+    CREATE CONSTRAINT TRIGGER gate AFTER UPDATE ON {}
+        INITIALLY DEFERRED FOR EACH ROW WHEN (NEW.height >= {}) EXECUTE FUNCTION wait()"""
+AT_THE_GATE = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'"
 
 
 @pytest.fixture(scope="module")
@@ -65,13 +65,14 @@ def assert_cash_is_the_ledgers(desk, database, payee):
         assert shown == str(desk.holdings(account)[t.CASH])
 
 
-def export_across_a_failover(desk, primary, standby, until):
+def export_across_a_failover(desk, primary, standby, until, commits=1):
+    """The server changes while so many commits wait at the gate."""
     with (
         pooler_of(primary) as pooler,
         desk.start(f"export --until {until} --postgres {pooler.url}") as exporter,
     ):
         try:
-            eventually(lambda: ask(primary, AT_THE_GATE))
+            eventually(lambda: ask(primary, AT_THE_GATE) == str(commits))
             pooler.fail_over_to(standby)
             ask(primary, "SELECT nextval('gate')")
             assert exporter.wait(PATIENCE) == 0
@@ -81,7 +82,7 @@ def export_across_a_failover(desk, primary, standby, until):
 
 def test_no_fold_passes_over_heights_that_a_failover_has_lost(desk, primary, standby):
     payee, height = pay(desk)
-    ask(primary, GATE.format("DEFERRED", height))
+    ask(primary, GATE.format("progress", height))
     export_across_a_failover(desk, primary, standby, height)
     notes = desk.complaint(f"export --once --postgres {standby}", 0)
     assert_cash_is_the_ledgers(desk, standby, payee)
@@ -91,8 +92,8 @@ def test_no_fold_passes_over_heights_that_a_failover_has_lost(desk, primary, sta
 def test_no_run_is_visible_whose_rows_went_to_another_server(desk, primary, standby):
     payee, height = pay(desk)
     before = ask(primary, "SELECT height FROM progress")
-    ask(primary, GATE.format("IMMEDIATE", 0))
-    export_across_a_failover(desk, primary, standby, height)
+    ask(primary, GATE.format("shards", int(before) + 1))
+    export_across_a_failover(desk, primary, standby, height, commits=8)
     assert ask(primary, "SELECT height FROM progress") == before
     assert_cash_is_the_ledgers(desk, standby, payee)
 

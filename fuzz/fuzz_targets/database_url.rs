@@ -4,13 +4,17 @@
 
 use libfuzzer_sys::fuzz_target;
 
-#[path = "../../crates/export/src/database/options.rs"]
-mod options;
+#[path = "../../crates/export/src/database/syntax.rs"]
+mod syntax;
 
-fuzz_target!(|input: (bool, &str)| {
-    let given = if input.0 { format!("postgres://{}", input.1) } else { input.1.into() };
-    let mut settings = given.clone();
-    let was_there = options::take(&mut settings, "x").is_some();
-    assert_eq!(was_there, settings != given);
-    assert_eq!(options::take(&mut settings, "x"), None);
+fuzz_target!(|text: &str| {
+    syntax::parse(text).ok();
+    syntax::parse(&format!("postgres://{text}")).ok();
+
+    // No value reaches beyond its own option.
+    let expected = Ok(vec![("host".into(), "h".into()), ("x".into(), text.into())]);
+    let escaped = text.replace('%', "%25").replace('&', "%26");
+    assert_eq!(syntax::parse(&format!("postgres://h/?x={escaped}")), expected);
+    let quoted = text.replace('\\', r"\\").replace('\'', r"\'");
+    assert_eq!(syntax::parse(&format!("host=h x='{quoted}'")), expected);
 });

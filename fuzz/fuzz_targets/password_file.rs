@@ -9,12 +9,6 @@ use tokio_postgres::Config;
 #[path = "../../crates/export/src/database/password.rs"]
 mod password;
 
-mod protection {
-    pub(super) fn variable(_name: &str) -> Option<String> {
-        None
-    }
-}
-
 fuzz_target!(|input: ([&str; 3], u16, [Option<&str>; 4], &str)| {
     let ([host, database, user], port, others, secret) = input;
     let mut config = Config::new();
@@ -27,7 +21,9 @@ fuzz_target!(|input: ([&str; 3], u16, [Option<&str>; 4], &str)| {
     let ours = [if host.starts_with('/') { "localhost" } else { host }, &port, database, user];
     let mut fields =
         Vec::from_iter(others.iter().zip(ours).map(|(other, own)| other.unwrap_or(own)));
-    let is_ours = fields.iter().zip(ours).all(|(&field, own)| field == own || field == "*");
+    // A socket's folder can also be named as it is.
+    let mut compared = fields.iter().zip(ours).skip(usize::from(fields[0] == host));
+    let is_ours = compared.all(|(&field, own)| field == own || field == "*");
     fields.push(secret);
     let escaped = fields.iter().map(|field| field.replace('\\', r"\\").replace(':', r"\:"));
     let line = Vec::from_iter(escaped).join(":");

@@ -1,11 +1,15 @@
 # EX10: An export that began from a snapshot lacks the references of earlier instructions
 
-State: open
+State: fixed
 
-**Who found it.** The tester of the export. No fix has been tried; what follows is that report.
+**Found by** the tester of the export.
 
-- **Class:** wrong answer. **Promise:** "In a matched trade each side sees its own reference".
-- **Trigger and seen:** `pending_instructions` shows ORD-0001 from before the opening. When it settles, its lines in `statement` have NULL, and the reference is nowhere in the database. 2 of 2. **Control** (from the genesis): it is there.
-- **Cause:** views.sql:54-59 looks only in `written_transactions`, and the open row is deleted. **Fix:** write the first side's reference, which its ending has, into the second's row. semt.017 reads the same column.
+**How it showed.** `pending_instructions` showed ORD-0001 from before the opening. Once it settled, its lines in `statement` had no reference, and the reference was nowhere in the database.
 
-**Test.** [`ex10_reference_after_a_snapshot.py`](../../tests/known-bugs/ex10_reference_after_a_snapshot.py), which is expected to fail.
+**Cause.** The view `settlements` looked for the first side among the transactions alone, and the row of a pending instruction is deleted when it ends.
+
+**Fix.** The table `opening_instructions` keeps those of the snapshot, and the view looks there too. To copy the reference into the second side's row would have made every matched trade's row longer, for the sake of a few.
+
+**Test.** `test_an_instruction_from_before_a_snapshot_keeps_its_reference` in `tests/test_export_contents.py`.
+
+**Cost.** A small table. The migration fills it with those that are still pending. A reference that an earlier release has already deleted comes back only in a new export.

@@ -1,14 +1,17 @@
 # EX12: An exporter that freezes in a `COPY` locks out the next
 
-State: open
+State: fixed
 
-**Who found it.** The tester of the export. No fix has been tried; what follows is that report.
+**Found by** the tester of the export.
 
-- **Class:** hang.
-- **Promise:** "whichever side crashes"; "An exporter that has frozen inside a transaction must not lock its successor out for ever" (database.rs:22).
-- **Trigger:** SIGSTOP during a `COPY`, at 300 transactions a second. By reading, a machine that vanishes then does the same until the server's keep-alives end, by default after two hours.
-- **Seen:** after 350 s the `COPY`s are still `active`, and the successor waits for their shards. 2 of 2; it took 4 and 6 tries to hit a `COPY`. **Control** (frozen between statements): it goes on after 303 s.
-- **Cause:** database.rs:25-26. `idle_in_transaction_session_timeout` does not run inside a statement, and `statement_timeout` is 0.
-- **Fix:** once it holds `progress`, `discard_unfinished` should end the backends that block it. Also `SET LOCAL` the server's `tcp_keepalives_*`. The opening's `COPY`, under the advisory lock, has the same gap.
+**How it showed.** After SIGSTOP during a `COPY`, the successor still waited for that shard 350 s later.
 
-**Test.** [`ex12_frozen_in_a_copy.py`](../../tests/known-bugs/ex12_frozen_in_a_copy.py), which is expected to fail.
+**Cause.** `idle_in_transaction_session_timeout` does not run inside a statement.
+
+**Fix.** Every transaction of an exporter shares one advisory lock, by which the others know it. While one blocks another, the waiting exporter looks every 10 s at those that wait for their client, and ends each that has got no further in three looks. To end an exporter's session is always safe. That covers the opening's `COPY` too. The script's successor now goes on after 41 s.
+
+Keep-alives would not do, since a stopped process's kernel answers them.
+
+**Test.** `test_an_exporter_that_has_frozen_in_a_copy_does_not_lock_out_the_next` in `tests/test_export_troubles.py`. It failed now and then even after this fix, which led to [the lock on the user's memory](ex16-frozen-with-the-users-memory.md).
+
+**Cost.** The successor needs the same role, and from a pool a second session. It does not recognise a frozen exporter of 0.4.0.

@@ -1,11 +1,15 @@
 # EX13: A member's export omits some failed attempts
 
-State: open
+State: fixed
 
-**Who found it.** The tester of the export. No fix has been tried; what follows is that report.
+**Found by** the tester of the export.
 
-- **Class:** wrong answer. **Promise:** it has "the counterparty's first failed attempt to match each of its pending instructions".
-- **Trigger and seen:** signed attempts that got `instructions_quota`, `validity_ended` or `too_far_ahead` are missing. 2 of 2. **Control** (`mismatch_cash`): there.
-- **Cause:** the list in part.rs:137. **Fix:** add every outcome that follows `unauthorized`. By reading, a venue's `book` that gets `instructions_quota` is left out too.
+**How it showed.** A counterparty's signed attempts that got `instructions_quota`, `validity_ended` or `too_far_ahead` were missing from the member's part.
 
-**Test.** [`ex13_attempts_left_out.py`](../../tests/known-bugs/ex13_attempts_left_out.py), which is expected to fail.
+**Cause.** The part took an attempt for genuine only if its outcome was in a list of those that the ledger gives after it has checked the signature. The list was short, and no list can have `unknown_account`, which comes before that check.
+
+**Fix.** The part follows every party's signing key, and takes an attempt that this key has signed, as the view `instructions` does. A venue's trades still go by their outcome, and now include `instructions_quota` and `too_far_ahead`.
+
+**Test.** `test_a_part_has_the_counterpartys_first_attempt_whatever_it_failed_for` in `tests/test_export_contents.py`.
+
+**Cost.** One key in memory for each party. What an earlier release left out stays out, until the part is exported anew.

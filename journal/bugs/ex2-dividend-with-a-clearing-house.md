@@ -1,14 +1,15 @@
 # EX2: With a clearing house, `entitlements` takes quadratic time
 
-State: open
+State: fixed
 
-**Who found it.** The tester of the export. No fix has been tried; what follows is that report.
+**Found by** the tester of the export.
 
-- **Class:** hang.
-- **Promise:** clearing.md#dividends-and-splits, with the house of #a-venue-and-a-clearing-house.
-- **Trigger:** plain use: 100,000 trades booked through a house, in 10,000 nets. Statistics are fresh.
-- **Seen:** the export takes 3.4 s. `entitlements` was still in its one query after 380 s, and after 90 s in a second run. A quarter of the size takes 27 s. `SELECT count(*) FROM obligation_trades` also passed 60 s on a like database. **Control** (as many rows and nets, no house, at the same time on the same cores): 1.8 s.
-- **Cause:** record_time.rs:19-24 reads `obligation_trades` for every obligation. views.sql:265-270 finds a net's trades by the index on one account, so each net scans all that the house ever had. The plan of the second branch pairs every seller with every buyer of a net.
-- **Fix:** store the net's id with each matched `book`, and index it. In `DEBTS`, sum the later trades once, grouped by obligation.
+**How it showed.** With 100,000 trades through a clearing house, `entitlements` was still in its one query after 380 s.
 
-**Test.** [`ex2_dividend_with_a_clearing_house.py`](../../tests/known-bugs/ex2_dividend_with_a_clearing_house.py), which is expected to fail.
+**Cause.** `obligation_trades` found a net's trades by the index on one account, so each net read all that the house ever had. Its second half let the planner pair every seller of a net with every buyer.
+
+**Fix.** An index of matched `book`s on all that names a net. Each second side of a dated trade finds its first by one look-up in a new index. The same case takes 4 s on four shared cores.
+
+**Test.** `test_a_clearing_houses_trades_are_not_read_again_for_each_of_its_nets` in `tests/test_export_contents.py`, which counts the rows that the server reads.
+
+**Cost.** One more index entry for each matched `book`. The migration builds both indexes.

@@ -1,14 +1,15 @@
 # EX3: SIGTERM can leave a prepared statement in a pooler's session
 
-State: open
+State: fixed
 
-**Who found it.** The tester of the export. No fix has been tried; what follows is that report.
+**Found by** the tester of the export.
 
-- **Class:** crash.
-- **Promise:** "The exporter leaves no setting or statement in a session."
-- **Trigger:** stopping and starting the exporter behind PgBouncer. Roughly one stop in thirteen leaves one.
-- **Seen:** statements stayed in 3 of 4 runs. In two of them a later exporter then ended with status 1: `prepared statement "s105" already exists`. **Control** (40 ends by `--until`): none.
-- **Cause:** a future that is dropped during the driver's `prepare` never closes its statement, while the dropped transaction's ROLLBACK returns the session to the pool (the `select!` in crates/cli/src/export.rs; also `try_join` in lib.rs:203 and batch.rs:69). Every process counts names from s0. Other users of this driver in the pool can be hit too.
-- **Fix:** use unnamed statements (`query_typed`), or close the connection without a ROLLBACK. Let 42P05 pass.
+**How it showed.** After a stop behind PgBouncer, a statement stayed in a session of the pool. A later exporter ended with `prepared statement "s105" already exists`.
 
-**Test.** [`ex3_statement_left_in_the_pool.py`](../../tests/known-bugs/ex3_statement_left_in_the_pool.py), which is expected to fail.
+**Cause.** A future that is dropped while the driver prepares a statement never closes it, and the dropped transaction's `ROLLBACK` gave the session back to the pool.
+
+**Fix.** A transaction that is not committed closes its connection, and sends no `ROLLBACK` (`database/connection.rs`). PgBouncer then discards the session, as after a `kill -9`. Unnamed statements alone would not do, since the driver always names that of a `COPY`. A name that is taken is waited out, which also rids the pool of that session.
+
+**Test.** `test_a_statement_that_is_given_up_while_it_is_prepared_does_not_stay_in_the_pool` and the next in `tests/test_export_troubles.py`.
+
+**Cost.** The server logs a lost connection. Other poolers than PgBouncer were not tried.

@@ -1,14 +1,15 @@
 # EX4: With two hosts, the export stands still while the standby is down
 
-State: open
+State: fixed
 
-**Who found it.** The tester of the export. No fix has been tried; what follows is that report.
+**Found by** the tester of the export.
 
-- **Class:** crash, hang.
-- **Promise:** it waits "for a database that it has reached once"; "List both servers"; "in the clear unless the server insists on TLS"; `prefer` "falls back to the clear".
-- **Trigger:** the guide's URL, with servers that insist on TLS, or with `prefer` and no TLS.
-- **Seen:** while the standby is down, the exporter cannot reconnect to the healthy primary, which psql reaches: 4 of 4. With the standby up (`--standby-up`), a restart of the primary ends it with status 1, "no pg_hba.conf entry": 2 of 2. **Control** (`require`, or `disable`): it goes on.
-- **Cause:** database.rs:57-65. The driver returns only the last host's error (its connect.rs). libpq falls back for each host.
-- **Fix:** go through the hosts yourself, each with both modes. That also gives each its own line of the password file.
+**How it showed.** While the standby was down, the exporter could not reach a healthy primary that insisted on TLS, or that had none under `prefer`. With the standby up, a restart of the primary ended it.
 
-**Test.** [`ex4_standby_down.py`](../../tests/known-bugs/ex4_standby_down.py), which is expected to fail.
+**Cause.** The driver goes through all hosts and returns the last one's error. The exporter decided by that whether to try the other way.
+
+**Fix.** `database/hosts.rs` goes through the addresses itself. Each gets both tries and its own line of the password file, and the error tells of each host. All 17 connections go to the address that the first has found.
+
+**Test.** `test_each_host_gets_its_own_fallback_and_password` in `tests/test_export_connections.py`.
+
+**Cost.** As in libpq, a refused password now ends the search.

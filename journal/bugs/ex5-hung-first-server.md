@@ -1,14 +1,17 @@
 # EX5: The export never leaves a first host that hangs
 
-State: open
+State: fixed
 
-**Who found it.** The tester of the export. No fix has been tried; what follows is that report.
+**Found by** the tester of the export.
 
-- **Class:** hang.
-- **Promise:** "A server that vanishes is given up after 30 s". This one's kernel still answers. libpq's `connect_timeout` covers that.
-- **Trigger:** the primary hangs (SIGSTOP), and the standby is promoted.
-- **Seen:** psql gets there in 3 s with the same URL. Neither the running exporter nor a new one has after 130 s. 2 of 2. **Control** (it crashes): at once.
-- **Cause:** database.rs:48 overwrites the URL's `connect_timeout`, and the driver applies that only to TCP's handshake (its connect_socket.rs).
-- **Fix:** put a timeout round each host's whole login. After a long silent step, see whether another host is now the primary. `entitlements` and `iso` connect in the same way, without `watched`.
+**How it showed.** The primary hung and the standby was promoted. `psql` got there in 3 s, and neither a running exporter nor a new one in 130 s.
 
-**Test.** [`ex5_hung_first_server.py`](../../tests/known-bugs/ex5_hung_first_server.py), which is expected to fail.
+**Cause.** The driver's time limit covers only TCP's handshake, which a hung server's kernel still makes. The exporter also overwrote the URL's `connect_timeout`, and never gave up a step.
+
+**Fix.** The limit covers the whole login at each address. While a transaction is older than 10 s, a further connection tries to log in (`database/server.rs`). If that gets no answer, and another host gives a session, the exporter moves. `entitlements` and `iso` fail once their server answers no login.
+
+A time limit on steps was ruled out: a migration or a large block may need any time, and would be given up at every try.
+
+**Test.** `test_a_host_that_hangs_is_left_for_the_next_and_ends_a_reader` in `tests/test_export_troubles.py`.
+
+**Cost.** One more login every 10 s during a long step. A server that hangs behind a pooler is not noticed, since the pooler answers the login.

@@ -1,12 +1,15 @@
 # EX6: A publication of all tables stops the export
 
-State: open
+State: fixed
 
-**Who found it.** The tester of the export. No fix has been tried; what follows is that report.
+**Found by** the tester of the export.
 
-- **Class:** crash. **Promise:** the guide asks only that nobody write to its tables.
-- **Trigger:** `CREATE PUBLICATION … FOR ALL TABLES`, as for change data capture or a logical replica.
-- **Seen:** `cannot delete from table "memory" because it does not have a replica identity`, status 1, 6 of 6 starts. **Control:** 0 of 3.
-- **Cause:** schema.sql:19 has no key, and memory.rs:21 deletes. **Fix:** give it one in a migration.
+**How it showed.** With `CREATE PUBLICATION … FOR ALL TABLES`, every start ended with `cannot delete from table "memory" because it does not have a replica identity`.
 
-**Test.** [`ex6_publication.py`](../../tests/known-bugs/ex6_publication.py), which is expected to fail.
+**Cause.** That table has no key. All others whose rows change have one.
+
+**Fix.** `REPLICA IDENTITY FULL`, in the step to format 12.
+
+**Test.** `test_all_tables_may_be_in_a_publication` in `tests/test_export_troubles.py`.
+
+**Cost.** None to speak of.

@@ -10,4 +10,4 @@ State: fixed
 
 **Tests.** `tests/test_export_connections.py`, and the fuzzer `database_url`.
 
-**Cost.** With several hosts, all get the password of the first line that names any.
+**Cost.** With several hosts, all got the password of the first line that named any, until [EX4](ex4-standby-down.md).

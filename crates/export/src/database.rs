@@ -1,16 +1,28 @@
 //! Connecting to PostgreSQL, and loading rows into it in bulk.
 
+mod connection;
+mod hosts;
 mod options;
 mod password;
 mod protection;
+mod server;
+mod syntax;
 
-use std::{error::Error as _, fmt::Write, pin::pin, str::FromStr, time::Duration};
+use std::{error::Error as _, fmt::Write, path::PathBuf, pin::pin, str::FromStr, time::Duration};
 
 use bytes::Bytes;
 use futures::SinkExt;
-use tokio_postgres::{Client, Config, Transaction, config::SslMode, error::SqlState};
+use tokio_postgres::{Config, error::SqlState};
 
-use self::protection::Protection;
+pub(crate) use self::{
+    connection::{Activity, Connection, Transaction},
+    server::Server,
+};
+use self::{
+    hosts::{Host, SESSION_KINDS},
+    options::Options,
+    protection::Protection,
+};
 use crate::Error;
 
 const COPY_CHUNK_BYTES: usize = 256 << 10;
@@ -18,14 +30,6 @@ const NETWORK_TIMEOUT: Duration = Duration::from_secs(10);
 /// Keep-alives are sent only while nothing is on its way. Without this, Linux sends data to a server that
 /// has vanished for a quarter of an hour.
 const UNCONFIRMED_TIMEOUT: Duration = Duration::from_secs(30);
-/// The locks rely on seeing what others have committed, and a bulk load outlasts a timeout that is meant for
-/// queries. An exporter that has frozen inside a transaction must not lock its successor out for ever.
-const SETTINGS: &str = "
-    SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
-    SET LOCAL statement_timeout = 0;
-    SET LOCAL idle_in_transaction_session_timeout = '5min';
-    SET LOCAL work_mem = '64MB';
-    SET LOCAL jit = off";
 
 /// A `postgresql://` URL, or `key=value` pairs, as it was given. It cannot be printed, since it may hold a password.
 #[derive(Clone)]
@@ -44,8 +48,17 @@ impl DatabaseUrl {
 }
 
 /// Where the database is, and how to reach it.
+#[derive(Clone)]
 pub struct Database {
+    /// All that the hosts have in common.
     config: Config,
+    hosts: Vec<Host>,
+    shuffles: bool,
+    /// One of [`SESSION_KINDS`].
+    passes: &'static [Option<&'static str>],
+    /// For the whole login at one address.
+    connect_timeout: Option<Duration>,
+    password_file: Option<PathBuf>,
     protection: Protection,
 }
 
@@ -53,109 +66,57 @@ impl FromStr for Database {
     type Err = Error;
 
     fn from_str(url: &str) -> Result<Self, Error> {
-        let mut url = url.to_owned();
-        let mode = options::take(&mut url, "sslmode");
-        let authorities = options::take(&mut url, "sslrootcert");
-        let mut config: Config = url.parse().map_err(|error| malformed(&error))?;
-        // Errors repeat these, and so does the server's log.
-        let names = [
-            config.get_user(),
-            config.get_dbname(),
-            config.get_options(),
-            mode.as_deref(),
-            authorities.as_deref(),
-        ];
-        if names.into_iter().flatten().any(has_swallowed_a_password) {
-            return Err(Error::Url("has a password within another of its parts".into()));
-        }
-        let protection = protection::decide(&mut config, mode, authorities)?;
-        if config.get_tcp_user_timeout().is_none() {
-            config.tcp_user_timeout(UNCONFIRMED_TIMEOUT);
-        }
-        config.application_name("tallyrun export").connect_timeout(NETWORK_TIMEOUT);
-        config.keepalives_idle(NETWORK_TIMEOUT).keepalives_interval(NETWORK_TIMEOUT);
-        Ok(Self { config, protection })
+        let options = Options::read(url)?;
+        let hosts = Host::list(&options)?;
+        let mut config = common_config(&options)?;
+        let protection = Protection::decide(&options, &hosts, &mut config)?;
+        let orders = [("disable", false), ("random", true)];
+        let limit = options.number("connect_timeout")?.map_or(NETWORK_TIMEOUT, seconds);
+        Ok(Self {
+            config,
+            hosts,
+            shuffles: options.choice("load_balance_hosts", &orders)?.unwrap_or(false),
+            passes: options.choice("target_session_attrs", SESSION_KINDS)?.unwrap_or(&[None]),
+            connect_timeout: (!limit.is_zero()).then_some(limit),
+            password_file: options.text("passfile").map(PathBuf::from),
+            protection,
+        })
     }
 }
 
-fn malformed(error: &tokio_postgres::Error) -> Error {
-    // Only this reason of the driver's quotes nothing but the name of an option that it knows.
-    let reason = error.source().map(ToString::to_string);
-    Error::Url(match reason.filter(|reason| reason.starts_with("invalid value for option")) {
-        Some(reason) => format!("has an {reason}"),
-        None => "is malformed, or has an unknown option".into(),
-    })
+fn common_config(options: &Options) -> Result<Config, Error> {
+    let mut config = Config::new();
+    if let Some(user) = options.text("user") {
+        config.user(user);
+    }
+    if let Some(password) = options.text("password") {
+        config.password(password);
+    }
+    if let Some(name) = options.text("dbname") {
+        config.dbname(name);
+    }
+    if let Some(settings) = options.text("options") {
+        config.options(settings);
+    }
+    let name = options.text("application_name").or(options.text("fallback_application_name"));
+    config.application_name(name.unwrap_or("tallyrun export"));
+
+    let positive = |name| options.number(name).map(|number| number.filter(|&it| it > 0));
+    config.keepalives(options.number("keepalives")? != Some(0));
+    config.keepalives_idle(positive("keepalives_idle")?.map_or(NETWORK_TIMEOUT, seconds));
+    config.keepalives_interval(positive("keepalives_interval")?.map_or(NETWORK_TIMEOUT, seconds));
+    if let Some(count) = positive("keepalives_count")? {
+        config.keepalives_retries(count);
+    }
+    let limit_ms = options.number("tcp_user_timeout")?;
+    config.tcp_user_timeout(
+        limit_ms.map_or(UNCONFIRMED_TIMEOUT, |ms| Duration::from_millis(ms.into())),
+    );
+    Ok(config)
 }
 
-fn has_swallowed_a_password(name: &str) -> bool {
-    let name = name.to_lowercase();
-    let mut words = name.split_inclusive(|it: char| !it.is_alphanumeric() && !"._".contains(it));
-    name.contains("password=")
-        || name.contains("://")
-        || words.any(|word| ["pwd=", "pass=", "passwd="].contains(&word))
-}
-
-impl Database {
-    pub(crate) async fn connect(&self) -> Result<Connection, tokio_postgres::Error> {
-        let Protection { mode, fallback, .. } = self.protection;
-        match (self.connect_with(mode).await, fallback) {
-            (Err(first), Some(other)) if is_about_tls(&first) => {
-                let second = self.connect_with(other).await;
-                // A flaw in the certificate says more than that the server insists on TLS.
-                let says_more = |second: &tokio_postgres::Error| match second.code() {
-                    Some(_) => !is_about_tls(second),
-                    None => explain(second).contains("certificate"),
-                };
-                second.map_err(|second| if says_more(&second) { second } else { first })
-            }
-            (outcome, _) => outcome,
-        }
-    }
-
-    async fn connect_with(&self, mode: SslMode) -> Result<Connection, tokio_postgres::Error> {
-        let mut config = self.config.clone();
-        if config.get_password().is_none()
-            && let Some(password) = password::find(&config)
-        {
-            config.password(password);
-        }
-        let (client, connection) =
-            config.ssl_mode(mode).connect(self.protection.tls.clone()).await?;
-        tokio::spawn(connection);
-        Ok(Connection(client))
-    }
-}
-
-/// Whether the handshake has failed, or the server has no rule for a connection of that kind.
-fn is_about_tls(error: &tokio_postgres::Error) -> bool {
-    match error.code() {
-        Some(state) => {
-            *state == SqlState::INVALID_AUTHORIZATION_SPECIFICATION
-                || explain(error).contains("SSL")
-        }
-        None => error.to_string().contains("TLS"),
-    }
-}
-
-/// Runs nothing outside a transaction, because a pooler may lend the session to another program between two.
-///
-/// For the same reason a setting is made with `SET LOCAL`, and a row is dropped before its transaction ends,
-/// since it keeps its statement prepared.
-pub(crate) struct Connection(Client);
-
-impl Connection {
-    pub(crate) async fn transaction(&mut self) -> Result<Transaction<'_>, Error> {
-        let sql = self.0.transaction().await?;
-        sql.batch_execute(SETTINGS).await?;
-        Ok(sql)
-    }
-
-    /// All that is asked from now on is of one moment, and in one transaction.
-    pub(crate) async fn into_snapshot(self) -> Result<Client, Error> {
-        let settings = SETTINGS.replace("READ COMMITTED", "REPEATABLE READ, READ ONLY");
-        self.0.batch_execute(&format!("BEGIN; {settings}")).await?;
-        Ok(self.0)
-    }
+fn seconds(count: u32) -> Duration {
+    Duration::from_secs(count.into())
 }
 
 /// Runs `COPY target FROM STDIN`. `write` appends one item's rows in PostgreSQL's text format.
@@ -196,10 +157,14 @@ pub(crate) fn bigint(number: u64) -> i64 {
     number.try_into().expect("heights, and the ids of what exists, are far smaller")
 }
 
-/// A lost connection, a rolled-back transaction, a lack of resources, or a server that is starting
-/// or stopping.
+/// A lost connection, a rolled-back transaction, a lack of resources, a lock, a failing disk, or a server that is
+/// starting or stopping. A pooler may also pass on a refused login, or lend a session with another's statement in it.
 pub(crate) fn may_pass(error: &tokio_postgres::Error) -> bool {
-    error.code().is_none_or(|state| matches!(&state.code()[..2], "08" | "25" | "40" | "53" | "57"))
+    const CLASSES: [&str; 9] = ["08", "25", "28", "3D", "40", "53", "55", "57", "58"];
+    error.code().is_none_or(|state| {
+        CLASSES.iter().any(|class| state.code().starts_with(class))
+            || *state == SqlState::DUPLICATE_PSTATEMENT
+    })
 }
 
 pub(crate) fn explain(error: &tokio_postgres::Error) -> String {

@@ -34,3 +34,34 @@ SET opening_quantity = owed.quantity - coalesce(settled.quantity, 0) - coalesce(
 FROM written_obligations AS same LEFT JOIN later USING (id) LEFT JOIN settled USING (id)
 WHERE same.id = owed.id AND owed.trades > coalesce(later.trades, 0)
   AND (SELECT opening_height > 0 FROM progress);
+
+-- The instructions that were pending in that snapshot. No transaction of the export has their references.
+CREATE TABLE opening_instructions (LIKE open_instructions INCLUDING INDEXES);
+INSERT INTO opening_instructions
+    SELECT * FROM open_instructions WHERE height <= (SELECT opening_height FROM progress);
+
+-- These find a net's trades. An index on one account would read all that a clearing house ever had.
+CREATE INDEX books_by_net ON written_transactions (from_account, to_account, asset, currency, settle_at)
+    WHERE kind = 'book' AND outcome = 'matched';
+DROP INDEX IF EXISTS written_dated_instructions_obligation_idx;
+CREATE INDEX sides_by_obligation ON written_dated_instructions (obligation, trade, height, index)
+    WHERE obligation IS NOT NULL;
+
+-- Otherwise nothing can be deleted from it while it is in a publication.
+ALTER TABLE memory REPLICA IDENTITY FULL;
+
+-- `statement_page` reads `leg_postings` with its caller's rights, and `postings` shows the same rows.
+DO $$
+DECLARE
+    reader text;
+BEGIN
+    FOR reader IN
+        SELECT CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END
+        FROM pg_class, aclexplode(relacl) WHERE oid = to_regclass('postings') AND privilege_type = 'SELECT'
+    LOOP
+        EXECUTE 'GRANT SELECT ON leg_postings TO ' || reader;
+    END LOOP;
+END $$;
+
+-- The turn of the exporter that alone may write this shard. Each draws a number whenever it starts.
+ALTER TABLE shards ADD turn bigint;

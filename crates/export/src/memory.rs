@@ -7,9 +7,11 @@ use std::sync::Arc;
 
 use tallyrun_client::Verifier;
 use tallyrun_protocol::Epochs;
-use tokio_postgres::Transaction;
 
-use crate::{Error, database::Connection};
+use crate::{
+    Error,
+    database::{Connection, Transaction},
+};
 
 /// What an exporter has last stored.
 pub(crate) struct Stored {

@@ -2,9 +2,7 @@
 //!
 //! Validators prune their history, so an export may be the only copy of it, and cannot be made anew.
 
-use tokio_postgres::Transaction;
-
-use crate::{Database, Error};
+use crate::{Database, Error, database::Transaction};
 
 /// That of release 0.3.0.
 const OLDEST_FORMAT: i32 = 10;
@@ -32,8 +30,9 @@ pub(crate) async fn pending<'a>(
 /// In the caller's transaction, so that a crash or a failed step leaves the database as it was.
 pub(crate) async fn apply(sql: &Transaction<'_>, pending: &[&str]) -> Result<(), Error> {
     for step in pending {
-        // This comes first: it waits for a run that is being written, and its writer can begin no other.
+        // These come first: they wait for whatever is being written, and its writer can begin nothing else.
         sql.batch_execute("UPDATE progress SET format = format + 1").await?;
+        sql.batch_execute("LOCK TABLE shards IN EXCLUSIVE MODE").await?;
         sql.batch_execute(step).await?;
     }
     Ok(())
@@ -43,7 +42,7 @@ impl Database {
     /// Migrates as a later release would, whose steps are this one's and then `later`. It is for tests.
     #[doc(hidden)]
     pub async fn migrate_beyond(&self, later: &[&str]) -> Result<(), Error> {
-        let mut connection = self.connect().await?;
+        let (_, mut connection) = self.connect().await?;
         let sql = connection.transaction().await?;
         sql.batch_execute(LOCK).await?;
         apply(&sql, pending(&sql, &[STEPS, later].concat()).await?).await?;
@@ -66,7 +65,7 @@ mod tests {
         let digest = Digest::of("export-format", &words).to_string();
         assert_eq!(
             (FORMAT, &digest[..16]),
-            (12, "b018a94ecf9325c8"),
+            (12, "2758e344ec971579"),
             "add a step, and then pin both anew"
         );
     }

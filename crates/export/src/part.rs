@@ -5,7 +5,9 @@
 
 #![deny(clippy::wildcard_enum_match_arm)]
 
-use foldhash::HashSet;
+use std::str::FromStr;
+
+use foldhash::{HashMap, HashSet};
 use tallyrun_protocol::{
     AccountId, CertifiedBlock, DatedEnd, End, Event, Legs, Outcome, PartyId, PublicKey, TradeId,
     Transaction,
@@ -14,7 +16,7 @@ use tallyrun_protocol::{
 use crate::{
     Error,
     batch::{Kept, Row},
-    database::bigint,
+    database::{self, bigint},
 };
 
 const UNANSWERED: &str = "
@@ -25,10 +27,9 @@ const UNANSWERED: &str = "
         SELECT member, counterparty, trade, height, index FROM written_dated_instructions
         WHERE status = 'pending') AS own
     WHERE member = $1 AND NOT EXISTS (
-        SELECT FROM transactions AS answer
+        SELECT FROM authentic_sides AS answer
         WHERE (answer.trade, answer.member, answer.counterparty) = (own.trade, own.counterparty, $1)
-          AND (answer.height, answer.index) > (own.height, own.index)
-          AND kind IN ('instruct', 'instruct_dated'))";
+          AND (answer.height, answer.index) > (own.height, own.index))";
 
 /// What is known to be the member's, after the blocks that were selected from so far.
 pub(crate) struct Part {
@@ -36,6 +37,8 @@ pub(crate) struct Part {
     accounts: HashSet<AccountId>,
     /// Every key that it has had.
     keys: HashSet<PublicKey>,
+    /// The key with which each party signs now.
+    signing_keys: HashMap<PartyId, PublicKey>,
     /// The counterparty and the trade of each of its pending instructions that the counterparty has
     /// not yet tried to match.
     unanswered: HashSet<(PartyId, TradeId)>,
@@ -44,25 +47,21 @@ pub(crate) struct Part {
 impl Part {
     /// Reads what the database holds at `progress.height`, which the caller has locked.
     pub(crate) async fn read(
-        sql: &tokio_postgres::Transaction<'_>,
+        sql: &database::Transaction<'_>,
         member: PartyId,
     ) -> Result<Self, Error> {
         let accounts = sql.query("SELECT id FROM accounts", &[]).await?;
         let accounts = accounts.iter().map(|row| AccountId(row.get::<_, i64>(0).cast_unsigned()));
         let keys = sql.query("SELECT key FROM keys WHERE party = $1", &[&bigint(member.0)]).await?;
         let keys = keys.iter().filter_map(|row| row.get::<_, &str>(0).parse().ok());
+        let signing_keys = sql.query("SELECT id, key FROM parties", &[]).await?;
         let unanswered = sql.query(UNANSWERED, &[&bigint(member.0)]).await?;
-        let unanswered = unanswered.iter().filter_map(|row| {
-            Some((
-                PartyId(row.get::<_, i64>(0).cast_unsigned()),
-                row.get::<_, &str>(1).parse().ok()?,
-            ))
-        });
         Ok(Self {
             member,
             accounts: accounts.collect(),
             keys: keys.collect(),
-            unanswered: unanswered.collect(),
+            signing_keys: signing_keys.iter().filter_map(party_with).collect(),
+            unanswered: unanswered.iter().filter_map(party_with).collect(),
         })
     }
 
@@ -74,9 +73,9 @@ impl Part {
         let own = whole.events().filter(|&(member, _)| member == self.member);
         let with_events = HashSet::from_iter(own.filter_map(|(_, event)| event.index));
         for (envelope, result) in whole.block.executed() {
-            let signed = envelope.content().signers.iter().any(|key| self.keys.contains(key));
+            let signers = &envelope.content().signers;
             flags.extend(
-                whole.rows_of(envelope, result).map(|row| self.keeps(&row, signed, &with_events)),
+                whole.rows_of(envelope, result).map(|row| self.keeps(&row, signers, &with_events)),
             );
         }
         self.forget_ended(&whole.block, false);
@@ -86,10 +85,11 @@ impl Part {
     /// Of what took effect, the part has what names the member or its accounts, and what concerns
     /// everybody. What the member signed and settled for others alone is theirs. `with_events` has the
     /// indexes of the transactions that gave it an event.
-    fn keeps(&mut self, row: &Row, signed: bool, with_events: &HashSet<u32>) -> bool {
+    fn keeps(&mut self, row: &Row, signers: &[PublicKey], with_events: &HashSet<u32>) -> bool {
         use Transaction::*;
         if row.outcome.is_failure() {
-            return self.has_invited(row) || signed;
+            return self.has_invited(row, signers)
+                || signers.iter().any(|key| self.keys.contains(key));
         }
         self.learn(row);
         match &row.entry.transaction {
@@ -126,30 +126,29 @@ impl Part {
     /// Anybody can name the member in any number of transactions that fail. So of the failures that
     /// it has not signed, it gets only the trades of a venue that it has mandated, and the first
     /// attempt to match each of its instructions, which shows why that trade waits.
-    fn has_invited(&mut self, failed: &Row) -> bool {
+    fn has_invited(&mut self, failed: &Row, signers: &[PublicKey]) -> bool {
         use {Outcome::*, Transaction::*};
         // The ledger looks for these only after it has found the consent of all who must sign.
         let had_consent = matches!(
             failed.outcome,
-            MismatchSide
-                | MismatchAsset
-                | MismatchQuantity
-                | MismatchCash
-                | MismatchCurrency
-                | MismatchDate
+            TooFarAhead
                 | NetClosed
                 | Frozen
                 | MandateExceeded
                 | InsufficientSecurities
                 | InsufficientCash
                 | HoldingsQuota
+                | InstructionsQuota
         );
         match &failed.entry.transaction {
             Trade { .. } | Book(_) => had_consent && self.names_an_own_account(failed),
             answer @ (Instruct(_) | InstructDated(_)) => {
                 let (answer, _) = answer.instruction().expect("both kinds give one");
-                had_consent
-                    && answer.counterparty == self.member
+                answer.counterparty == self.member
+                    && self
+                        .signing_keys
+                        .get(&answer.member)
+                        .is_some_and(|key| signers.contains(key))
                     && self.unanswered.remove(&(answer.member, answer.trade))
             }
             Transfer { .. }
@@ -211,11 +210,18 @@ impl Part {
         {
             self.accounts.extend(row.created.map(AccountId));
         }
-        if let Some((key, party, _)) = row.new_key()
-            && row.is_settled()
-            && party == self.member
-        {
-            self.keys.insert(key);
+        if let Some((key, party, purpose)) = row.new_key().filter(|_| row.is_settled()) {
+            if party == self.member {
+                self.keys.insert(key);
+            }
+            if purpose == "signing" {
+                self.signing_keys.insert(party, key);
+            }
         }
     }
+}
+
+/// A row of a party's id and a text.
+fn party_with<T: FromStr>(row: &tokio_postgres::Row) -> Option<(PartyId, T)> {
+    Some((PartyId(row.get::<_, i64>(0).cast_unsigned()), row.get::<_, &str>(1).parse().ok()?))
 }

@@ -4,9 +4,12 @@
 //! saw or committed. So a place is only what an exporter expects, and the transaction that builds on it checks it.
 
 use tallyrun_protocol::{Checkpoint, Digest, Height, PartyId};
-use tokio_postgres::Transaction;
 
-use crate::{Error, Export, database::bigint, migration::FORMAT};
+use crate::{
+    Error, Export,
+    database::{Transaction, bigint},
+    migration::FORMAT,
+};
 
 #[derive(Clone, Copy)]
 pub(crate) struct Place {

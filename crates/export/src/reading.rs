@@ -3,16 +3,17 @@
 
 use std::time::Duration;
 
+use futures::TryFutureExt;
 use serde::{Deserialize, de::DeserializeOwned};
 use tallyrun_client::Client;
 use tallyrun_protocol::{Digest, Height, PartyId, Timestamp};
 use tokio_postgres::error::SqlState;
 
-use crate::{Database, Error, migration::FORMAT};
+use crate::{Database, Error, database::Server, migration::FORMAT};
 
 /// One read-only transaction. It leaves no setting or statement in the session.
 pub struct Reading {
-    sql: tokio_postgres::Client,
+    sql: Snapshot,
     /// Whose part it is, unless it is the whole ledger.
     pub member: Option<PartyId>,
     /// It has the ledger as this block left it, and nothing of how that came about.
@@ -38,8 +39,8 @@ struct Progress {
 
 impl Progress {
     /// Fails unless the database has an export of this network, in this release's format.
-    async fn read(sql: &tokio_postgres::Client, network: Digest) -> Result<Self, Error> {
-        let progress = match rows::<Self>(sql, "SELECT * FROM progress").await {
+    async fn read(sql: &Snapshot, network: Digest) -> Result<Self, Error> {
+        let progress = match sql.rows::<Self>("SELECT * FROM progress").await {
             Err(Error::Postgres(error)) if error.code() == Some(&SqlState::UNDEFINED_TABLE) => None,
             rows => rows?.pop(),
         };
@@ -70,7 +71,9 @@ impl Database {
         member: Option<PartyId>,
         within: Duration,
     ) -> Result<Reading, Error> {
-        let sql = self.connect().await.map_err(Error::Unreachable)?.into_snapshot().await?;
+        let (server, connection) = self.connect().await?;
+        let sql =
+            Snapshot { client: server.unless_hung(connection.into_snapshot()).await?, server };
         let progress = Progress::read(&sql, client.committee().network()).await?;
         if progress.member.zip(member).is_some_and(|(kept, wanted)| kept != wanted) {
             return Err(Error::OtherPart(progress.member));
@@ -79,7 +82,7 @@ impl Database {
             SELECT opening_height AS height,
                    (extract(epoch FROM greatest(opening_time, 'epoch')) * 1000)::bigint AS time
             FROM progress";
-        let opening = rows(&sql, query).await?.remove(0);
+        let opening = sql.rows(query).await?.remove(0);
         let end = match progress.height {
             // The genesis has no certificate.
             Height(0) => opening,
@@ -92,22 +95,27 @@ impl Database {
 impl Reading {
     /// Each row is read from its JSON, in which the columns' names are the fields'.
     pub async fn rows<T: DeserializeOwned>(&self, query: &str) -> Result<Vec<T>, Error> {
-        rows(&self.sql, query).await
+        self.sql.rows(query).await
     }
 
     /// Dropping it does the same, but with a complaint in the server's log.
     pub async fn close(self) {
-        self.sql.batch_execute("COMMIT").await.ok();
+        let commit = self.sql.client.batch_execute("COMMIT").err_into();
+        self.sql.server.unless_hung(commit).await.ok();
     }
 }
 
-async fn rows<T: DeserializeOwned>(
-    sql: &tokio_postgres::Client,
-    query: &str,
-) -> Result<Vec<T>, Error> {
-    let query = format!("SELECT to_json(found)::text FROM ({query}) AS found");
-    let rows = sql.query_typed(&query, &[]).await?;
-    rows.into_iter()
-        .map(|row| serde_json::from_str(row.get(0)).map_err(|_| Error::Edited(row.get(0))))
-        .collect()
+struct Snapshot {
+    client: tokio_postgres::Client,
+    server: Server,
+}
+
+impl Snapshot {
+    async fn rows<T: DeserializeOwned>(&self, query: &str) -> Result<Vec<T>, Error> {
+        let query = format!("SELECT to_json(found)::text FROM ({query}) AS found");
+        let rows = self.server.unless_hung(self.client.query_typed(&query, &[]).err_into()).await?;
+        rows.into_iter()
+            .map(|row| serde_json::from_str(row.get(0)).map_err(|_| Error::Edited(row.get(0))))
+            .collect()
+    }
 }

@@ -3,9 +3,7 @@
 //! Exporters before format 12 could record a fold of heights that a failover had lost. The postings were then
 //! written again, and never reached the balances.
 
-use tokio_postgres::Transaction;
-
-use crate::{Error, batch::overdrawn};
+use crate::{Error, batch::overdrawn, database::Transaction};
 
 const FIRST_SOUND_FORMAT: i32 = 12;
 

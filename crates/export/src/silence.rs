@@ -1,37 +1,38 @@
 //! Says when the database keeps the export waiting.
 
-use std::{pin::pin, time::Duration};
+use std::{convert::Infallible, time::Duration};
 
-use tokio::time::{Instant, timeout};
-
-use crate::Event;
+use crate::{Event, database::Activity};
 
 const PERIOD: Duration = Duration::from_secs(30);
 
-/// It never gives the step up, since a large block on a slow database may need any time.
-pub(crate) async fn watched<F: Future>(step: F, on_event: &mut impl FnMut(Event)) -> F::Output {
-    let began = Instant::now();
-    let mut step = pin!(step);
+pub(crate) async fn report(activity: &Activity, on_event: &impl Fn(Event)) -> Infallible {
     loop {
-        if let Ok(outcome) = timeout(PERIOD, &mut step).await {
-            return outcome;
-        }
+        let seconds = activity.next_delay(PERIOD).await.as_secs();
         on_event(Event::Waiting(format!(
-            "PostgreSQL has been at one step for {} s; if it is not busy, look for a lock, or for a \
-             pooler that lends fewer than two connections",
-            began.elapsed().as_secs()
+            "PostgreSQL has been at one step for {seconds} s; if it is not busy, look for a lock, or for \
+             a pooler that has no session to lend"
         )));
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::cell::Cell;
+
+    use tokio::time::timeout;
+
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn a_long_step_is_reported_and_goes_on() {
-        let mut reports = 0;
-        watched(tokio::time::sleep(PERIOD * 5 / 2), &mut |_| reports += 1).await;
-        assert_eq!(reports, 2);
+    async fn a_long_step_is_reported_until_it_ends() {
+        let (activity, reports) = (Activity::default(), Cell::new(0));
+        let count = |_| reports.set(reports.get() + 1);
+        let step = activity.begin();
+        timeout(PERIOD * 5 / 2, report(&activity, &count)).await.ok();
+        assert_eq!(reports.get(), 2);
+        drop(step);
+        timeout(PERIOD * 5 / 2, report(&activity, &count)).await.ok();
+        assert_eq!(reports.get(), 2);
     }
 }

@@ -10,7 +10,7 @@ use tallyrun_protocol::{
 
 use super::Kept;
 use super::upsert::{bytea, reference, upsert};
-use crate::{Error, cells::Time};
+use crate::{Error, cells::Time, database};
 
 /// A run's are `&DatedInstruction`, since copies of the largest block's would take too much memory.
 pub(crate) struct DatedInstructions<Terms>(HashMap<Digest, Side<Terms>>);
@@ -55,7 +55,7 @@ impl<'a> DatedInstructions<&'a DatedInstruction> {
 }
 
 impl<Terms: Borrow<DatedInstruction>> DatedInstructions<Terms> {
-    pub(crate) async fn write(self, sql: &tokio_postgres::Transaction<'_>) -> Result<(), Error> {
+    pub(crate) async fn write(self, sql: &database::Transaction<'_>) -> Result<(), Error> {
         let ended = "status = excluded.status, obligation = excluded.obligation";
         upsert(sql, "written_dated_instructions", self.0.into_iter().map(row), ended).await
     }

@@ -15,7 +15,7 @@ use super::{Kept, SHARDS};
 use crate::{
     Error,
     cells::{Nullable, Text, Time},
-    database::{bigint, copy},
+    database::{self, bigint, copy},
 };
 
 /// The trade, the member, the counterparty and the end of its validity: the tables' primary key.
@@ -90,7 +90,7 @@ impl Instructions {
 
     pub(crate) async fn insert(
         &self,
-        sql: &tokio_postgres::Transaction<'_>,
+        sql: &database::Transaction<'_>,
         shard: u32,
     ) -> Result<(), Error> {
         let opened =
@@ -101,10 +101,7 @@ impl Instructions {
         copy(sql, "lapsed_instructions", lapsed, String::write_str).await
     }
 
-    pub(crate) async fn delete_closed(
-        &self,
-        sql: &tokio_postgres::Transaction<'_>,
-    ) -> Result<(), Error> {
+    pub(crate) async fn delete_closed(&self, sql: &database::Transaction<'_>) -> Result<(), Error> {
         if !self.closed.is_empty() {
             let closed = || self.closed.iter();
             let trades = Vec::from_iter(closed().map(|key| key.0.as_str()));
@@ -120,12 +117,13 @@ impl Instructions {
     }
 }
 
-/// Each with the height and the index at which it was sent.
+/// Those of the opening, each with the height and the index at which it was sent.
 pub(crate) async fn insert_open(
-    sql: &tokio_postgres::Transaction<'_>,
+    sql: &database::Transaction<'_>,
     pending: impl Iterator<Item = (Terms<'_>, Height, u32)>,
 ) -> Result<(), Error> {
-    copy(sql, "open_instructions", pending, write_open).await
+    copy(sql, "open_instructions", pending, write_open).await?;
+    Ok(sql.batch_execute("INSERT INTO opening_instructions TABLE open_instructions").await?)
 }
 
 fn write_open(out: &mut String, (terms, height, index): (Terms<'_>, Height, u32)) -> fmt::Result {

@@ -16,7 +16,7 @@ use super::upsert::{bytea, reference, upsert};
 use crate::{
     Error,
     cells::{Nullable, Text, Time},
-    database::copy_text,
+    database::{self, copy_text},
 };
 
 const REPLACE: &str = "
@@ -179,7 +179,7 @@ impl Obligations {
         }
     }
 
-    pub(crate) async fn write(self, sql: &tokio_postgres::Transaction<'_>) -> Result<(), Error> {
+    pub(crate) async fn write(self, sql: &database::Transaction<'_>) -> Result<(), Error> {
         let (told, added): (Vec<_>, Vec<_>) =
             self.rows.into_values().partition(|row| row.state.is_some());
         upsert(sql, "written_obligations", told.into_iter().map(Row::columns), REPLACE).await?;

@@ -13,7 +13,7 @@ use super::row::Row;
 use crate::{
     Error,
     cells::quota_columns,
-    database::{bigint, copy},
+    database::{self, bigint, copy},
 };
 
 #[derive(Default)]
@@ -108,7 +108,7 @@ impl Upkeep {
     }
 
     /// New rows go first, because a change may be to one of them.
-    pub(crate) async fn write(self, sql: &tokio_postgres::Transaction<'_>) -> Result<(), Error> {
+    pub(crate) async fn write(self, sql: &database::Transaction<'_>) -> Result<(), Error> {
         for (target, lines) in self.new_rows {
             copy(sql, target, lines, |out, line| writeln!(out, "{line}")).await?;
         }

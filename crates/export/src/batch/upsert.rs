@@ -3,14 +3,14 @@
 use serde_json::Value;
 use tallyrun_protocol::{Digest, Reference};
 
-use crate::Error;
+use crate::{Error, database};
 
 /// The server parses a statement's rows all at once.
 const ROWS_PER_STATEMENT: usize = 4_096;
 
 /// Each row is an object with the table's columns. `assignments` are for one whose id the table has.
 pub(super) async fn upsert(
-    sql: &tokio_postgres::Transaction<'_>,
+    sql: &database::Transaction<'_>,
     table: &str,
     mut rows: impl Iterator<Item = Value>,
     assignments: &str,

@@ -1,33 +1,32 @@
 //! Finds a password where libpq would, so that it need not be on a command line.
 
-use std::{env, fs, os::unix::fs::PermissionsExt, path::PathBuf};
+use std::{
+    env, fs,
+    os::unix::fs::PermissionsExt,
+    path::{Path, PathBuf},
+};
 
 use tokio_postgres::{Config, config::Host};
 
-use super::protection::variable;
-
 /// It is read for each connection, since some hosted databases replace their passwords every few minutes.
-pub(super) fn find(config: &Config) -> Option<String> {
-    variable("PGPASSWORD").or_else(|| {
-        let usual = || Some(env::home_dir()?.join(".pgpass"));
-        let path = variable("PGPASSFILE").map(PathBuf::from).or_else(usual)?;
-        let is_private = fs::metadata(&path).ok()?.permissions().mode() & 0o077 == 0;
-        let text = fs::read_to_string(path).ok().filter(|_| is_private)?;
-        text.lines().find_map(|line| in_line(line, config))
-    })
+pub(super) fn find(file: Option<&Path>, config: &Config) -> Option<String> {
+    let path = file.map(PathBuf::from).or_else(|| Some(env::home_dir()?.join(".pgpass")))?;
+    let is_private = fs::metadata(&path).ok()?.permissions().mode() & 0o077 == 0;
+    let text = fs::read_to_string(path).ok().filter(|_| is_private)?;
+    text.lines().find_map(|line| in_line(line, config))
 }
 
+/// `config` names one server.
 pub(super) fn in_line(line: &str, config: &Config) -> Option<String> {
     let [host, port, database, user, password, ..] = &fields(line)[..] else { return None };
     let fits = |field: &str, value: Option<&str>| field == "*" || Some(field) == value;
-    let own_user = config.get_user().map(String::from).or_else(|| variable("USER"));
-    let ports = config.get_ports();
-    let names_server = |(place, server): (usize, &Host)| {
-        let name = if let Host::Tcp(name) = server { name } else { "localhost" };
-        let own_port = ports.get(place).or(ports.first()).unwrap_or(&5432);
-        fits(host, Some(name)) && fits(port, Some(&own_port.to_string()))
+    let own_user = config.get_user().map(String::from).or_else(|| env::var("USER").ok());
+    let names_host = match config.get_hosts().first()? {
+        Host::Tcp(name) => fits(host, Some(name)),
+        Host::Unix(folder) => host == "localhost" || fits(host, folder.to_str()),
     };
-    let is_ours = config.get_hosts().iter().enumerate().any(names_server)
+    let is_ours = names_host
+        && fits(port, Some(&config.get_ports().first()?.to_string()))
         && fits(database, config.get_dbname().or(own_user.as_deref()))
         && fits(user, own_user.as_deref());
     is_ours.then(|| password.clone())

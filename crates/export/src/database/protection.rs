@@ -1,81 +1,28 @@
 //! Decides how the connections to PostgreSQL are protected.
-//!
-//! Administrators demand protection through libpq's environment variables, which the driver does not read. Each
-//! such demand is met here or refused, and never passed over.
 
-use std::{env, path::Path, sync::Arc};
+use std::{env, path::PathBuf, sync::Arc};
 
 use rustls::{
-    ClientConfig, RootCertStore,
+    ClientConfig, RootCertStore, SupportedProtocolVersion,
     pki_types::{CertificateDer, pem::PemObject},
+    version::{TLS12, TLS13},
 };
 use tokio_postgres::{
     Config,
-    config::{ChannelBinding, Host, SslMode},
+    config::{ChannelBinding, SslMode, SslNegotiation},
 };
 use tokio_postgres_rustls::MakeRustlsConnect;
 
+use super::{
+    hosts::Host,
+    options::{Options, Setting},
+};
 use crate::Error;
 
+#[derive(Clone)]
 pub(super) struct Protection {
     pub tls: MakeRustlsConnect,
-    pub mode: SslMode,
-    /// What to try if the server will not have that.
-    pub fallback: Option<SslMode>,
-}
-
-/// Completes `config` from the environment. `mode` and `authorities` are the URL's `sslmode` and `sslrootcert`.
-pub(super) fn decide(
-    config: &mut Config,
-    mode: Option<String>,
-    authorities: Option<String>,
-) -> Result<Protection, Error> {
-    let authorities = (authorities.map(|file| ("sslrootcert", file)))
-        .or_else(|| Some(("PGSSLROOTCERT", variable("PGSSLROOTCERT")?)));
-    let stated = mode.map(|mode| Wish::of("sslmode", &mode)).transpose()?;
-    let wish = match stated {
-        Some(firm @ (Wish::Disable | Wish::Require)) => firm,
-        // As in libpq, a local socket never has TLS.
-        _ if !uses_tcp(config) => Wish::Disable,
-        _ => {
-            let is_system = authorities.as_ref().is_some_and(|(_, file)| file == "system");
-            stated.max(environments_wish(is_system)?).unwrap_or(Wish::Allow)
-        }
-    };
-    let (mode, fallback) = match wish {
-        Wish::Disable => (SslMode::Disable, None),
-        Wish::Allow => (SslMode::Disable, Some(SslMode::Require)),
-        Wish::Prefer => (SslMode::Require, Some(SslMode::Disable)),
-        Wish::Require => (SslMode::Require, None),
-    };
-    if config.get_channel_binding() == ChannelBinding::Prefer && is("PGCHANNELBINDING", "require") {
-        config.channel_binding(ChannelBinding::Require);
-    }
-    refuse("PGREQUIREAUTH", "use channel_binding=require")?;
-    if !uses_tcp(config) {
-        refuse("PGREQUIREPEER", "protect the socket's folder")?;
-    } else if is("PGGSSENCMODE", "require") {
-        refuse("PGGSSENCMODE", "use sslmode=require")?;
-    }
-
-    let authorities = match wish {
-        Wish::Disable => RootCertStore::empty(),
-        Wish::Allow | Wish::Prefer => load(authorities).unwrap_or(RootCertStore::empty()),
-        Wish::Require => load(authorities)?,
-    };
-    #[expect(deprecated, reason = "ring is not post-quantum, but needs only a C compiler")]
-    let provider = Arc::new(rustls::crypto::ring::default_provider());
-    let tls = ClientConfig::builder_with_provider(provider)
-        .with_safe_default_protocol_versions()
-        .expect("ring has the default versions")
-        .with_root_certificates(authorities)
-        .with_no_client_auth();
-    Ok(Protection { tls: MakeRustlsConnect::new(tls), mode, fallback })
-}
-
-fn uses_tcp(config: &Config) -> bool {
-    let is_tcp = |host: &Host| matches!(host, Host::Tcp(_));
-    config.get_hosts().iter().any(is_tcp) || !config.get_hostaddrs().is_empty()
+    wish: Wish,
 }
 
 /// The weakest first. Where there is TLS, the server's name and certificate are always checked.
@@ -87,40 +34,121 @@ enum Wish {
     Require,
 }
 
-impl Wish {
-    fn of(setting: &str, value: &str) -> Result<Self, Error> {
-        match value {
-            "disable" => Ok(Self::Disable),
-            "allow" => Ok(Self::Allow),
-            "prefer" => Ok(Self::Prefer),
-            "require" | "verify-ca" | "verify-full" => Ok(Self::Require),
-            // A wrong separator can put a password into the value.
-            _ => Err(Error::Protection(format!(
-                "{setting} has an unknown value; set it to require, verify-ca, verify-full, prefer, allow or disable"
-            ))),
+const WISHES: &[(&str, Wish)] = &[
+    ("require", Wish::Require),
+    ("verify-ca", Wish::Require),
+    ("verify-full", Wish::Require),
+    ("prefer", Wish::Prefer),
+    ("allow", Wish::Allow),
+    ("disable", Wish::Disable),
+];
+const BINDINGS: &[(&str, ChannelBinding)] = &[
+    ("require", ChannelBinding::Require),
+    ("prefer", ChannelBinding::Prefer),
+    ("disable", ChannelBinding::Disable),
+];
+
+impl Protection {
+    /// It also completes `config`.
+    pub(super) fn decide(
+        options: &Options,
+        hosts: &[Host],
+        config: &mut Config,
+    ) -> Result<Self, Error> {
+        let wish = if hosts.iter().all(Host::is_local) { Wish::Disable } else { wish(options)? };
+        if hosts.iter().any(Host::is_local) {
+            options.refuse("requirepeer")?;
+        }
+        if wish != Wish::Disable {
+            for name in ["sslcert", "sslkey", "sslcrl", "sslcrldir"] {
+                options.refuse(name)?;
+            }
+        }
+        if let Some(binding) = options.choice("channel_binding", BINDINGS)? {
+            config.channel_binding(binding);
+        }
+        if let Some(negotiation) = options.get("sslnegotiation")
+            && negotiation.among(&[("postgres", false), ("direct", true)])?
+        {
+            if wish != Wish::Require {
+                return Err(negotiation.invalid("postgres, or use sslmode=require"));
+            }
+            config.ssl_negotiation(SslNegotiation::Direct);
+        }
+
+        let authorities = match wish {
+            Wish::Disable => RootCertStore::empty(),
+            Wish::Allow | Wish::Prefer => authorities(options).unwrap_or(RootCertStore::empty()),
+            Wish::Require => authorities(options)?,
+        };
+        #[expect(deprecated, reason = "ring is not post-quantum, but needs only a C compiler")]
+        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let mut tls = ClientConfig::builder_with_provider(provider)
+            .with_protocol_versions(&versions(options)?)
+            .expect("ring has both versions")
+            .with_root_certificates(authorities)
+            .with_no_client_auth();
+        tls.enable_sni = options.choice("sslsni", &[("0", false), ("1", true)])?.unwrap_or(true);
+        tls.alpn_protocols = vec![b"postgresql".into()];
+        Ok(Self { tls: MakeRustlsConnect::new(tls), wish })
+    }
+
+    /// What to try first, and what if the server will not have that. As in libpq, a local socket never has TLS.
+    pub(super) fn modes(&self, host: &Host) -> (SslMode, Option<SslMode>) {
+        match if host.is_local() { Wish::Disable } else { self.wish } {
+            Wish::Disable => (SslMode::Disable, None),
+            Wish::Allow => (SslMode::Disable, Some(SslMode::Require)),
+            Wish::Prefer => (SslMode::Require, Some(SslMode::Disable)),
+            Wish::Require => (SslMode::Require, None),
         }
     }
 }
 
-fn environments_wish(trusts_the_system: bool) -> Result<Option<Wish>, Error> {
-    // A service's entry goes before the variables, and may demand TLS.
-    refuse("PGSERVICE", "put sslmode=require or sslmode=disable into the URL")?;
-    let stated = variable("PGSSLMODE").map(|mode| Wish::of("PGSSLMODE", &mode)).transpose()?;
-    Ok(stated.or((is("PGREQUIRESSL", "1") || trusts_the_system).then_some(Wish::Require)))
+/// Unlike in libpq, a URL that leaves the choice to the server yields to an environment that demands TLS.
+fn wish(options: &Options) -> Result<Wish, Error> {
+    let stated = options.choice("sslmode", WISHES)?;
+    if let Some(firm @ (Wish::Disable | Wish::Require)) = stated {
+        return Ok(firm);
+    }
+    let of_variable = Setting::of_variable("PGSSLMODE").map(|it| it.among(WISHES)).transpose()?;
+    let is_implied = Setting::of_variable("PGREQUIRESSL")
+        .is_some_and(|it| it.value.starts_with('1'))
+        || options.text("sslrootcert") == Some("system");
+    Ok(stated.max(of_variable).max(is_implied.then_some(Wish::Require)).unwrap_or(Wish::Allow))
 }
 
-/// `named` is a setting, and the file that it names.
-fn load(named: Option<(&str, String)>) -> Result<RootCertStore, Error> {
-    for name in ["PGSSLCRL", "PGSSLCRLDIR"] {
-        refuse(name, "name only the server's own authority in PGSSLROOTCERT")?;
+fn versions(options: &Options) -> Result<Vec<&'static SupportedProtocolVersion>, Error> {
+    const MINORS: &[(&str, u8)] = &[("TLSv1", 0), ("TLSv1.1", 1), ("TLSv1.2", 2), ("TLSv1.3", 3)];
+    let least = options.choice("ssl_min_protocol_version", MINORS)?.unwrap_or(2);
+    let most = options.choice("ssl_max_protocol_version", MINORS)?.unwrap_or(3);
+    if let Some(limit) = options.get("ssl_max_protocol_version").filter(|_| most < least.max(2)) {
+        return Err(limit.invalid("TLSv1.2 or TLSv1.3, and not below the least version"));
     }
+    let allowed = |(minor, version)| (least..=most).contains(&minor).then_some(version);
+    Ok([(3, &TLS13), (2, &TLS12)].into_iter().filter_map(allowed).collect())
+}
+
+fn authorities(options: &Options) -> Result<RootCertStore, Error> {
+    let named = match options.get("sslrootcert") {
+        Some(Setting { value, .. }) if value == "system" => None,
+        Some(Setting { source, value }) => Some((*source, PathBuf::from(value))),
+        None => users_file("root.crt").map(|file| ("the default of sslrootcert", file)),
+    };
     let mut authorities = RootCertStore::empty();
-    let Some((setting, file)) = named.filter(|(_, file)| file != "system") else {
+    let Some((source, file)) = named else {
         authorities.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
         return Ok(authorities);
     };
-    let unusable = |why: String| Error::Protection(format!("{setting} names {file}: {why}"));
-    let certificates = CertificateDer::pem_file_iter(Path::new(&file))
+    if let Some(revoked) = users_file("root.crl") {
+        return Err(Error::Setting(format!(
+            "{} revokes certificates, and the export cannot check that; run it as a user without that \
+             file, and name only the server's own authority in sslrootcert",
+            revoked.display()
+        )));
+    }
+    let unusable =
+        |why: String| Error::Setting(format!("{source} names {}: {why}", file.display()));
+    let certificates = CertificateDer::pem_file_iter(&file)
         .and_then(Iterator::collect::<Result<Vec<_>, _>>)
         .map_err(|error| unusable(error.to_string()))?;
     match authorities.add_parsable_certificates(certificates) {
@@ -129,21 +157,6 @@ fn load(named: Option<(&str, String)>) -> Result<RootCertStore, Error> {
     }
 }
 
-/// Fails if the variable is set.
-fn refuse(name: &str, remedy: &str) -> Result<(), Error> {
-    match variable(name) {
-        Some(_) => Err(Error::Protection(format!(
-            "{name} is set, and the export cannot do what it asks; unset it, and {remedy}"
-        ))),
-        None => Ok(()),
-    }
-}
-
-fn is(name: &str, value: &str) -> bool {
-    variable(name).is_some_and(|set| set == value)
-}
-
-pub(super) fn variable(name: &str) -> Option<String> {
-    let value = env::var_os(name).filter(|value| !value.is_empty())?;
-    Some(value.to_string_lossy().into_owned())
+fn users_file(name: &str) -> Option<PathBuf> {
+    Some(env::home_dir()?.join(".postgresql").join(name)).filter(|file| file.exists())
 }
