@@ -35,7 +35,8 @@ pub(crate) struct ExecutedBlock {
     tree: merkle::Tree,
     executed_at: Instant,
     /// A certificate, and at least the links from it to this checkpoint. Neighbours share them.
-    proof: SetOnce<Arc<CheckpointProof>>,
+    /// It is set to nothing if a snapshot takes execution past the block first.
+    proof: SetOnce<Option<Arc<CheckpointProof>>>,
     /// Its proof would lead through checkpoints that this validator lacks, so none will come.
     pub is_unprovable: bool,
 }
@@ -64,7 +65,7 @@ impl ExecutedBlock {
 
     pub(crate) fn proven(proof: CheckpointProof, results: BlockResults) -> Self {
         let block = Self::stored(*proof.checkpoint(), results);
-        Self { proof: SetOnce::new_with(Some(Arc::new(proof))), ..block }
+        Self { proof: SetOnce::new_with(Some(Some(Arc::new(proof)))), ..block }
     }
 
     pub(crate) fn unprovable(checkpoint: Checkpoint, results: BlockResults) -> Self {
@@ -105,13 +106,16 @@ impl ExecutedBlock {
 
     /// Waits until this block is certified, which it never is if this validator has diverged. Before the
     /// proof is given to anybody, it must be renewed if the block's epoch has ended.
-    pub(crate) async fn proof(&self) -> CheckpointProof {
-        self.own_part_of(self.proof.wait().await)
+    ///
+    /// There is none if a snapshot has overtaken the block. Then only the store can prove it.
+    pub(crate) async fn proof(&self) -> Option<CheckpointProof> {
+        self.proof.wait().await;
+        self.known_proof()
     }
 
     /// The same without waiting.
     pub(crate) fn known_proof(&self) -> Option<CheckpointProof> {
-        self.proof.get().map(|shared| self.own_part_of(shared))
+        self.proof.get()?.as_ref().map(|shared| self.own_part_of(shared))
     }
 
     fn own_part_of(
@@ -197,7 +201,8 @@ impl Certification {
         let Checkpoint { height, previous, .. } = block.checkpoint;
         let mut window = self.window.lock();
         if window.blocks.back().is_some_and(|last| last.checkpoint.id() != previous) {
-            window.blocks.clear();
+            // Those that are proven keep their proofs.
+            window.blocks.drain(..).for_each(|overtaken| drop(overtaken.proof.set(None)));
             window.proven = 0;
         }
         window.blocks.push_back(block);
@@ -318,7 +323,7 @@ impl Certification {
         let links = window.blocks.range(window.proven..at).map(|block| block.checkpoint).collect();
         let proof = Arc::new(CheckpointProof { links, certificate });
         for block in window.blocks.range(window.proven..=at) {
-            block.proof.set(proof.clone()).expect("a block is proven once");
+            block.proof.set(Some(proof.clone())).expect("a block is proven once");
             self.wait_seconds.observe(block.executed_at.elapsed().as_secs_f64());
         }
         window.proven = at + 1;
@@ -376,11 +381,20 @@ mod tests {
         chain.iter().for_each(|block| certification.executed(block.clone()));
         certification.certified(certificate(chain[4].checkpoint));
         for (block, links) in chain.iter().zip([2, 1, 0, 1, 0]) {
-            let proof = block.proof().now_or_never().unwrap();
+            let proof = block.proof().now_or_never().flatten().unwrap();
             assert_eq!(proof.checkpoint(), &block.checkpoint);
             assert_eq!(proof.links.len(), links);
         }
         assert!(chain[5].proof().now_or_never().is_none());
+    }
+
+    #[test]
+    fn nobody_waits_for_the_proof_of_a_block_that_a_snapshot_has_overtaken() {
+        let (certification, chain) = (certification(), chain(6));
+        certification.certified(certificate(chain[0].checkpoint));
+        [0, 1, 5].into_iter().for_each(|height| certification.executed(chain[height].clone()));
+        assert!(chain[0].known_proof().is_some());
+        assert_eq!(chain[1].proof().now_or_never(), Some(None));
     }
 
     #[test]

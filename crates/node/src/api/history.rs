@@ -201,8 +201,14 @@ pub(crate) async fn proof(
         return Err(pruned(&caller.shared));
     }
     let (shared, proof) = (&caller.shared, block.proof().await);
-    let Some(end) = shared.epochs.lock().newer_basis(&proof).cloned() else { return Ok(proof) };
-    shared.certification.wait_for(|progress| progress.certified >= end.checkpoint.height).await;
+    let basis = match proof {
+        Some(proof) => match shared.epochs.lock().newer_basis(&proof) {
+            Some(end) => end.checkpoint.height,
+            None => return Ok(proof),
+        },
+        None => block.checkpoint.height,
+    };
+    shared.certification.wait_for(|progress| progress.certified >= basis).await;
     let checkpoint = block.checkpoint;
     off_thread(caller, move |shared| stored_proof(shared, &checkpoint)).await
 }

@@ -30,7 +30,9 @@ impl Sealer {
         let proof = loop {
             let stored = *self.history.committed_heights().end() >= height;
             match executed.proof().now_or_never() {
-                Some(proof) if stored => break proof,
+                Some(proof) if stored => {
+                    break proof.context("a snapshot from peers has overtaken it")?;
+                }
                 _ => rest(CERTIFICATE_POLL)?,
             }
         };
