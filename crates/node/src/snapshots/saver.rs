@@ -43,8 +43,8 @@ impl Saver {
         if store.has_base() {
             state.log_changes_above(start.height);
         }
-        let base = store.newest_below(start.height + 1).map_or(start, |base| base.checkpoint());
-        let schedule = Schedule::new(settings, who, &start, base.time, Instant::now());
+        let base = store.newest_below(start.height + 1).map(|base| base.checkpoint().time);
+        let schedule = Schedule::new(settings, who, &start, base, Instant::now());
         Self { writers, store, schedule, put_off: 0, wanted: Arc::default() }
     }
 

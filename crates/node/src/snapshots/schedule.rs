@@ -43,12 +43,12 @@ pub(crate) struct Schedule {
 }
 
 impl Schedule {
-    /// `snapshot_time` is that of the newest snapshot, which deltas may have led on to `start`.
+    /// `snapshot_time` is that of the newest snapshot, if there is one, which deltas may have led on to `start`.
     pub(crate) fn new(
         settings: &History,
         (me, validators): (ValidatorId, usize),
         start: &Checkpoint,
-        snapshot_time: Timestamp,
+        snapshot_time: Option<Timestamp>,
         now: Instant,
     ) -> Self {
         let period_ms = settings.snapshot_period_ms.get();
@@ -62,13 +62,14 @@ impl Schedule {
             done: 0,
             taken_at: now,
             taken_in: 0,
-            first_at: (start.height == Height(0)).then_some(1 + cohort),
+            first_at: snapshot_time.is_none().then_some(1 + cohort),
             delta_period_ms: settings.delta_period_ms.get(),
             delta_period: start.time.0 / settings.delta_period_ms,
             delta_done: 0,
         };
         (schedule.period, schedule.done) = schedule.place(start);
-        (schedule.taken_in, _) = schedule.place(&Checkpoint { time: snapshot_time, ..*start });
+        (schedule.taken_in, _) =
+            schedule.place(&Checkpoint { time: snapshot_time.unwrap_or(start.time), ..*start });
         schedule.delta_was_due(start);
         schedule
     }
@@ -141,7 +142,8 @@ mod tests {
     }
 
     fn schedule(me: u16, start: &Checkpoint, now: Instant) -> Schedule {
-        Schedule::new(&History::default(), (ValidatorId(me), 100), start, start.time, now)
+        let snapshot_time = (start.height > Height(0)).then_some(start.time);
+        Schedule::new(&History::default(), (ValidatorId(me), 100), start, snapshot_time, now)
     }
 
     /// The heights of validator `me`'s snapshots of so many bytes, in ten minutes.
@@ -170,6 +172,14 @@ mod tests {
     #[test]
     fn the_first_snapshot_comes_early_and_a_large_one_lasts_for_minutes() {
         assert_eq!(heights(0, 0, (2_000_000, 3 << 30), 200), [25, 1500, 3000]);
+    }
+
+    #[test]
+    fn a_start_from_the_genesis_and_its_deltas_does_not_put_off_the_first_snapshot() {
+        let (now, at) = (Instant::now(), |height| checkpoint(height, 2_000_000));
+        let mut schedule =
+            Schedule::new(&History::default(), (ValidatorId(0), 4), &at(10), None, now);
+        assert_eq!((11..100).find(|&height| schedule.is_due(&at(height), now, || 0)), Some(25));
     }
 
     #[test]
