@@ -39,7 +39,7 @@ when its sibling, `misleader`, failed to fork a build that could be forked.
 **What is left.** A stranded block is filled in only from the top of a gap, and only with a snapshot or the genesis below it and all blocks since. Otherwise it stays on the disk, and is not served.
 Of a block whose batches never all came, nothing is stranded. The validator has not voted for it.
 
-**The second reader's leads.** Two are open, as [LI7](li7-no-state-below-stranded-blocks.md) and [LI8](li8-interleaved-stranded-blocks.md). Three were mended:
+**The second reader's leads.** Two became [LI7](li7-no-state-below-stranded-blocks.md) and [LI8](li8-interleaved-stranded-blocks.md). Three were mended:
 
 | Fault | Fix | Test |
 |---|---|---|

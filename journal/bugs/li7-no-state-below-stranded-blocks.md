@@ -1,14 +1,20 @@
 # LI7: stranded blocks are not served once no state below them is left
 
-State: open
+State: fixed
 
-**Who found it.** The second reader of the fix of [LI2](li2-snapshot-erases-a-block.md). It has been shown on a store and its filler, not on running validators.
+**Who found it.** The second reader of the fix of [LI2](li2-snapshot-erases-a-block.md).
 
-**How it shows.** A validator holds the top of a gap as stranded blocks, and knows that they committed. No peer supplies them. The gap stays, and those heights are `pruned`. The blocks stay on the disk.
+**How it showed.** A validator held the top of a gap as stranded blocks, and knew that they had committed. No peer supplied them. The gap stayed, and those heights were `pruned`.
 
-**Cause.** A height is filled in only with its results. Computing those takes a snapshot or the genesis below the blocks, and every block since. But only two snapshots are kept, so the second one above the gap,
-fetched or own, deletes the last one below it. The genesis helps only a validator that has neither pruned nor an earlier gap.
+**Cause.** A height is filled in only with its results. Computing those takes a snapshot or the genesis below the blocks, and every block since. But only two snapshots were kept, so the second one above the gap
+deleted the last one below it.
 
-**Fix.** None has been tried. Keep the newest snapshot below a file of stranded blocks until that file goes. That is a third snapshot on the disk, and retention, which prunes only below the oldest, must not wait for it.
+**Fix.** A snapshot that is due for deletion stays as a spare if a height between it and the next is not whole. It goes once they are, or once retention has dropped the block after it. Retention does not wait for it.
 
-**Test.** `committed_stranded_blocks_are_served_though_no_state_below_them_is_left`, which is expected to fail. It begins with the snapshot gone, and does not show its deletion.
+**Options.** The first plan kept a snapshot for each file of stranded blocks. But ordering writes that file some time after the snapshot is taken, so a deletion could come between. And the validator with the state may
+not be the one with the blocks ([LI8](li8-interleaved-stranded-blocks.md)), or may hold them committed and unexecuted. The gap itself has none of these faults.
+
+**Tests.** `the_state_below_stranded_blocks_outlasts_later_snapshots_and_a_restart_until_they_are_served`, and on running validators
+`a_block_that_a_peer_has_stranded_is_served_many_snapshots_later_by_one_that_has_pruned_its_start`.
+
+**Cost.** One more snapshot on the disk for each open gap. A validator without a budget keeps it for good if all its peers have pruned that gap. A state that an earlier release has deleted does not come back.

@@ -1,16 +1,22 @@
 # ST2: A flipped bit before the last segment can stop a validator
 
-State: open
+State: fixed
 
-**Who found it.** The tester of storage. No fix has been tried; what follows is that report.
+**Who found it.** The tester of storage.
 
-- **Class.** Crash.
-- **Promise.** Only damage in the last segment refuses a start. Damage "further back" is a gap that the validator mends (storage.md, For operators). A node carries on without data that it can get again (the requirements).
-- **Trigger.** One bit flips in the proof of an epoch, in the segment before the last. The live copy of each proof is always in one of the last three segments.
-- **Seen.** 3 of 3. At the second roll the process exits with `chain/0000000000.log is damaged`, and so does every start. Its operator must give up the whole folder, although the proof is in memory, beside the key, and at every peer.
-- **Control.** The bit flips in a batch of the same segment: it runs on and mends it, 2 of 2.
-- **Cause.** `store/src/chain/writer.rs:156` copies a lingering record forward by reading it from the disk, and an error there is fatal. `store/src/log/recovery.rs:73-78` demands every record that the last opening lists.
-- **Fix.** Write lingering records again from memory. At a start, take a damaged proof from `key_epochs`, and skip a listed record that the last segment has superseded.
-- **Elsewhere.** Any record that was alive at the last roll refuses a start, even if it has long been superseded: `--tail` flips the last byte of the segment before, 2 of 2. By reading, evidence and lingering batches can stop a roll too.
+**How it showed.** One bit flipped in the proof of an epoch, in the segment before the last. The validator exited two segments later, and at every start. Damage in any record that had been alive at the last
+roll refused a start, even if it had long been superseded.
 
-**Test.** [`st2_older_segment.py`](../../tests/known-bugs/st2_older_segment.py), which is expected to fail.
+**Cause.** A lingering record was copied forward by reading it from the disk. And a start could not tell what a damaged record had been, so it had to fear that it was the safety state.
+
+**Fix.** Live records stay in memory, and are written again from there. An opening now carries the label of each record that it lists, so a start reads only those that still matter. It takes a damaged proof from
+beside the key, and goes on without damaged evidence.
+
+**Options.** Skipping every damaged record needs no labels, and rule 6 treats every disk as old. But the store would then lose a block that the validator had voted for without anybody knowing, which its tests rightly forbid.
+A record of a new kind for the labels would have shut out release 0.4.0. They follow the opening in the same frame instead, where it does not look.
+
+**Tests.** `a_damaged_proof_of_an_epoch_stops_neither_a_running_validator_nor_its_start` and `a_damaged_record_that_the_last_segment_has_superseded_does_not_stop_a_start`.
+
+**Cost.** Some bytes for each live record in each opening. The bodies of blocks and batches are shared with consensus.
+
+**What is left.** A start is still refused if the damaged record is the current safety state, the last commit, or a block or batch that may yet commit, or if an earlier release began the last segment.

@@ -1,16 +1,18 @@
 # ST3: Under retention, a rolling restart can leave an envelope without a verdict
 
-State: open
+State: fixed
 
-**Who found it.** The tester of storage. No fix has been tried; what follows is that report.
+**Who found it.** The tester of storage.
 
-- **Class.** Other broken promise. The member never gets a verdict, so it can never safely sign again.
-- **Promise.** "An envelope's fate can be proven for at least a horizon after its expiry", whatever the budget (storage.md, Retention; promises.md, History; D40). "Absences alone lose no history."
-- **Trigger.** No fault. All four validators have a budget that holds less than the last four minutes of blocks, which is D40's case. Two are stopped one after the other for about two minutes, and each comes back by a snapshot.
-- **Seen.** 4 of 4, once with the default horizon and periods (`--defaults`, with a budget of 96 MiB), whose figures follow. With all four healthy and no disk short, 92 s after the expiry (horizon 120 s), they answer `expired, expired, unknown, unknown`, and that never changes. A proof takes three. The other two still hold every result of the window, so this is not the known limit of a window that f+1 have pruned.
-- **Control.** Away for a second, so that they replay: all four sign, 2 of 2.
-- **Cause.** D40 spares recent results from pruning, but nothing fetches them. `node/src/sync/backfill/filler.rs:310-317` stops at the budget whatever `min_results_ms` says. And `node/src/frames/backfill.rs:182-184` gives no results for a height whose blocks are pruned.
-- **Fix.** Add a `Wanted::Results`: checkpoints with their results, which `results_root` verifies without the blocks. Fetch the last `min_results_ms` of every gap with it, outside the budget, as `link` does for checkpoints, and keep them with `fill_results`.
-- **Elsewhere.** By reading: one such absence and one validator that is down are enough. Spared results without their blocks are never scrubbed (`scrub.rs` reads `whole_heights`), and cannot be mended. Notices in such a gap are lacking too.
+**How it showed.** All four validators had a budget for less than two horizons of blocks. Two were away in turn, and came back by snapshots. Of an envelope that had just expired, the four said
+`expired, expired, unknown, unknown` for good. A proof takes three.
 
-**Test.** [`st3_expiry_after_absence.py`](../../tests/known-bugs/st3_expiry_after_absence.py), which is expected to fail.
+**Cause.** [D40](d40-retention-took-the-proofs.md) spared recent results from pruning, but nothing fetched them. Filling stopped at the budget, and peers gave no results whose blocks they had pruned.
+
+**Fix.** A new kind of page holds checkpoints and results alone. The filler fetches those of the last `min_results_ms` of every gap, whatever the budget. The daily reading now covers results without blocks, so those are mended too.
+
+A log of results grows upwards, and a page is verified downwards. Since a gap's checkpoints are fetched first, any height can begin a page, and the pieces are taken from the lowest up into one log.
+
+**Tests.** `recent_results_are_fetched_whatever_the_budget_so_that_each_envelope_gets_its_verdict` and `no_flipped_bit_gets_into_results_that_come_without_their_blocks`.
+
+**Cost.** After a snapshot, up to two horizons of results are fetched. Only peers of release 0.4.1 or later supply them.

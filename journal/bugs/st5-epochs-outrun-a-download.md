@@ -1,13 +1,15 @@
 # ST5: A snapshot is thrown away if an epoch ends while it is fetched
 
-State: open
+State: fixed
 
-**Who found it.** The tester of storage and the operator's tools. No fix has been tried; what follows is that report.
+**Who found it.** The tester of storage and the operator's tools.
 
-- **Class.** A delay of one validator, and no lasting hang. Minor: it takes the governors, since a validator may replace its credentials only once an hour.
-- **Promise.** P6, N15. **Trigger.** A new disk, peers that prune, 3 million accounts, `serve_mib_per_second = 1`, and an epoch every 5 s.
-- **Seen.** `the fetched snapshot is not kept: its epoch has ended meanwhile`, in 2 of 2 runs. One was still out after 62 s, and the other healthy after 37 s. By reading, a seal survives if its epoch had already ended when it was offered, so the script can pass by chance.
-- **Cause.** `node/src/sync/snapshots/state_sync.rs:218`. **Fix.** Keep the draft, and ask for a renewed seal.
-- **Control.** No epoch ends: healthy after one download of 17 s.
+**How it showed.** A new disk fetched 3 million accounts slowly, while an epoch ended every 5 s. Whole downloads were thrown away, and it was still out after a minute.
 
-**Test.** [`st5_epochs_outrun_a_download.py`](../../tests/known-bugs/st5_epochs_outrun_a_download.py), which is expected to fail.
+**Cause.** The signatures of an epoch that has ended no longer count, so the seal failed its second check.
+
+**Fix.** The validator keeps the draft, and asks its peers for a proof of the same checkpoint by the epoch's end. The renewed seal is checked like any other.
+
+**Test.** `a_snapshot_is_kept_though_its_epoch_ends_while_it_is_fetched`.
+
+**Cost.** A new request, which release 0.4.0 ignores. If nobody answers it, the download is given up 5 s later than before.

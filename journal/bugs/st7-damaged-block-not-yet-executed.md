@@ -1,15 +1,16 @@
 # ST7: A damaged block that is yet to be executed is not fetched again
 
-State: open
+State: fixed
 
-**Who found it.** The tester of storage and the operator's tools. No fix has been tried; what follows is that report.
+**Who found it.** The tester of storage and the operator's tools.
 
-- **Class.** Hang of one validator.
-- **Promise.** Damage before the last segment of `chain/` is a gap that is mended (N25). The log itself says "a running validator fetches those heights again".
-- **Trigger.** Execution lags by two segments (the outside tests' shim holds up its thread), the validator is killed, and a bit flips in a batch that it had not executed. The restart is without the shim.
-- **Seen.** 2 of 2. `catching up: at height 7 of 105; waiting for block 8`, for the 90 s watched, while all three peers hold every height. By reading it ends only when a peer offers a later snapshot or delta: seconds under load, minutes on a quiet chain, and never if the quorum needs this validator.
-- **Control.** The bit flips in a block that it had executed: mended.
-- **Cause.** `node/src/sync/backfill/filler.rs:113` sees gaps only below the last whole height, and consensus fetches only above its root.
-- **Fix.** Fetch such a block by the hash that its child names.
+**How it showed.** A validator whose execution lagged was killed, and a bit flipped in a batch that it had not executed. It stayed at `waiting for block 8`, while all its peers held that block.
 
-**Test.** [`st7_damaged_block_not_yet_executed.py`](../../tests/known-bugs/st7_damaged_block_not_yet_executed.py), which is expected to fail.
+**Cause.** The filler saw gaps only below the last whole height, and consensus fetches only above its root.
+
+**Fix.** The filler fetches such blocks by id, as it does [stranded ones](li8-interleaved-stranded-blocks.md), and hands them to execution. That needs no certificate, which may be waiting for this very validator.
+Once executed, they are a gap like any other.
+
+**Test.** `a_damaged_block_that_is_yet_to_be_executed_is_fetched_again`.
+
+**Cost.** None. It takes a peer of release 0.4.1 or later.

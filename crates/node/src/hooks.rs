@@ -18,6 +18,8 @@ pub struct Hooks {
     pub black_holes: Hook<dyn FnOnce(BlackHoles) + Send>,
     /// Peers that ask for an offer, or to fill a gap, are told that it holds nothing up to this height.
     pub hides_up_to: Height,
+    /// It avoids a second state in memory, as if it had millions of accounts.
+    pub takes_state_for_large: bool,
 }
 
 /// Runs on the execution thread before each block, also one that is then abandoned. It can slow execution by sleeping, and corrupt

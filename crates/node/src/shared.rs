@@ -62,6 +62,7 @@ pub(crate) struct Dealt {
     pub transfer: state_sync::Handles,
     pub epochs: epochs::Handles,
     pub api: api::shared::Shared,
+    pub mending_trouble: Writer<Option<String>>,
 }
 
 pub(crate) fn deal(
@@ -82,6 +83,7 @@ pub(crate) fn deal(
     Reason::VARIANTS.iter().for_each(|reason| drop(metrics.no_room.counter(reason)));
 
     let (node_status, snapshot_search) = (Writer::default(), Writer::default());
+    let (pruning_trouble, mending_trouble) = (Writer::default(), Writer::default());
     let registry = Writer::new(Arc::new(Registry::new(&genesis)?));
     let releases = Releases::default();
     let latest = Writer::<Latest>::default();
@@ -94,7 +96,7 @@ pub(crate) fn deal(
     let holds = Holds::new(me, committee.seats());
     let credits = Arc::new(Mutex::new(Credits::new(Instant::now())));
     let rescues = Arc::new(Mutex::new(RescueBudget::new(committee.size())));
-    let snapshot_store = Arc::new(SnapshotStore::new(&config.data));
+    let snapshot_store = Arc::new(SnapshotStore::new(&config.data).beside(history.clone()));
 
     Ok(Dealt {
         epochs: epochs::Handles {
@@ -121,6 +123,7 @@ pub(crate) fn deal(
             certification: certification.clone(),
             registry: registry.reader(),
             snapshot_search: snapshot_search.reader(),
+            history_troubles: [pruning_trouble.reader(), mending_trouble.reader()],
             old_blocks: api::old_blocks::cache(),
             tickets: tickets.clone(),
             holds: holds.clone(),
@@ -140,6 +143,7 @@ pub(crate) fn deal(
             links: links.clone(),
             node_status,
             releases,
+            stop: stop.clone(),
             sigverify: sigverify.clone(),
             execution_queue: execution_queue.clone(),
             certification: certification.clone(),
@@ -153,6 +157,7 @@ pub(crate) fn deal(
             metrics: metrics.clone(),
         },
         queries: queries::Handles {
+            execution_queue: execution_queue.clone(),
             config: config.clone(),
             epochs: known.clone(),
             links: links.clone(),
@@ -161,7 +166,9 @@ pub(crate) fn deal(
             metrics: metrics.clone(),
         },
         signatures: sigverify.clone(),
+        mending_trouble,
         snapshots: writer::Handles {
+            trouble: pruning_trouble,
             genesis: genesis.clone(),
             certification: certification.clone(),
             config: config.clone(),

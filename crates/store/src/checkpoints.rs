@@ -14,7 +14,7 @@ use std::{
 
 use tallyrun_protocol::{Checkpoint, Height, codec};
 
-use crate::{Error, Result, error::At, folder};
+use crate::{Error, Result, damage::is_bad_sector, error::At, folder};
 
 /// A checksum, and the longest checkpoint.
 const SLOT_BYTES: usize = 272;
@@ -43,7 +43,8 @@ impl Checkpoints {
         };
         match file.and_then(|file| file.read_exact_at(&mut slot, offset)) {
             Err(error)
-                if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof) =>
+                if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof)
+                    || is_bad_sector(&error) =>
             {
                 return Err(Error::Pruned);
             }

@@ -7,7 +7,7 @@ use std::{
 
 use tallyrun_protocol::Height;
 
-use crate::layout;
+use crate::{damage::is_bad_sector, layout};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -41,6 +41,14 @@ pub enum Error {
 }
 
 impl Error {
+    pub(crate) fn is_damage(&self) -> bool {
+        matches!(self, Self::Damaged { .. }) || self.is_bad_sector()
+    }
+
+    pub(crate) fn is_bad_sector(&self) -> bool {
+        matches!(self, Self::Io { cause, .. } if is_bad_sector(cause))
+    }
+
     pub(crate) fn damaged(path: impl Into<PathBuf>, offset: impl Into<u64>) -> Self {
         Self::Damaged { path: path.into(), offset: offset.into() }
     }

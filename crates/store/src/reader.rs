@@ -19,6 +19,7 @@ use crate::{
     checkpoints::Checkpoints,
     folder, layout,
     results::{Executed, Recomputed},
+    stranded::Stranded,
 };
 
 /// A certificate further above a height than this makes a long proof: look for a nearer one.
@@ -49,6 +50,7 @@ pub struct Reader {
     pub(crate) backfill: Arc<Backfill>,
     pub(crate) recomputed: Arc<Recomputed>,
     pub(crate) checkpoints: Arc<Checkpoints>,
+    pub(crate) stranded: Arc<Stranded>,
     cached_checkpoints: Arc<Cache<Height, Checkpoint>>,
 }
 
@@ -66,6 +68,7 @@ impl Reader {
             backfill: backfill.into(),
             recomputed: recomputed.into(),
             checkpoints: Checkpoints::new(&dir.join(layout::CHECKPOINTS)).into(),
+            stranded: Stranded::new(dir.join(layout::STRANDED)).into(),
             cached_checkpoints: Cache::new(CACHED_CHECKPOINTS).into(),
         }
     }
@@ -77,14 +80,15 @@ impl Reader {
         let executed = Executed::inspect(&dir.join(layout::RESULTS))?;
         let backfill = Backfill::inspect(&dir.join(layout::BACKFILL))?;
         let recomputed = Recomputed::open(&dir.join(layout::RECOMPUTED), Executed::inspect)?;
-        let history = Chain::inspect(&dir.join(layout::CHAIN))?.0;
+        let history = Chain::inspect(&dir.join(layout::CHAIN))?.0.history;
         Ok(Self::new(dir, history, executed, backfill, recomputed))
     }
 
     /// The proofs of the epochs that such a folder holds, in order.
     pub fn inspect_epochs(dir: &Path, network: Digest) -> Result<Vec<Arc<EpochChange>>> {
         folder::inspect(dir, network)?;
-        Ok(Chain::inspect(&dir.join(layout::CHAIN))?.1.epochs)
+        let (chain, recovered) = Chain::inspect(&dir.join(layout::CHAIN))?;
+        chain.lost_proof.map_or(Ok(recovered.epochs), Err)
     }
 
     /// The heights, up to the last committed, that are all held with their batches. It is empty,
@@ -116,6 +120,16 @@ impl Reader {
         let recomputed = self.recomputed.logs().into_iter().map(|it| it.held());
         let all = Vec::from_iter(recomputed.chain([self.executed.held(), self.backfill.held()]));
         all.iter().flat_map(Heights::ranges).collect()
+    }
+
+    /// The lowest height that retention has left in the chain.
+    pub fn floor(&self) -> Height {
+        self.history.log.floor()
+    }
+
+    /// The [stranded](tallyrun_consensus::Record::Stranded) blocks at `height`, with those that were stranded together with them.
+    pub fn stranded_around(&self, height: Height) -> Result<Vec<CommittedBlock>> {
+        self.stranded.around(height)
     }
 
     /// A committed or restored block, with its QC if that is known.

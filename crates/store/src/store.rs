@@ -4,9 +4,7 @@ use std::{path::Path, sync::Arc};
 
 use parking_lot::Mutex;
 use tallyrun_consensus::{Record, Recovered, Safety};
-use tallyrun_protocol::{
-    BlockResults, Checkpoint, CommittedBlock, Digest, Height, Timestamp, ValidatorId,
-};
+use tallyrun_protocol::{BlockResults, Checkpoint, Digest, Height, Timestamp, ValidatorId};
 
 use crate::{
     Error, Heights, Reader, Result, Results,
@@ -15,7 +13,6 @@ use crate::{
     folder::Folder,
     layout,
     results::{Executed, Recomputed, Upkeep},
-    stranded::Stranded,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -83,8 +80,7 @@ impl Store {
         let backfill = Backfill::open(&dir.join(layout::BACKFILL), &config, &folder)?;
         let reader = Reader::new(dir, chain.history.clone(), executed, backfill, recomputed);
         let _upkeep = Upkeep::start(reader.clone(), folder.clone())?;
-        let stranded = Arc::new(Stranded::new(dir.join(layout::STRANDED)));
-        let disk = Disk { config, reader, stranded, pruning: Arc::default(), folder };
+        let disk = Disk { config, reader, pruning: Arc::default(), folder };
         Ok((Self { chain, _upkeep, disk }, recovered))
     }
 
@@ -95,9 +91,14 @@ impl Store {
     /// Any other error is fatal.
     pub fn append(&mut self, record: &Record) -> Result<()> {
         match record {
-            Record::Stranded(blocks) => self.disk.stranded.keep(blocks),
+            Record::Stranded(blocks) => self.disk.reader.stranded.keep(blocks),
             _ => self.chain.append(record),
         }
+    }
+
+    /// The damage at which [`Recovered::epochs`] ends, if it does. The proofs from there on must be appended again.
+    pub fn lost_proof(&self) -> Option<&Error> {
+        self.chain.lost_proof.as_ref()
     }
 
     pub fn disk(&self) -> Disk {
@@ -119,7 +120,6 @@ impl Store {
 pub struct Disk {
     config: Config,
     reader: Reader,
-    stranded: Arc<Stranded>,
     /// Held while pruning. The checkpoints of the results below this height have been saved.
     pruning: Arc<Mutex<Height>>,
     folder: Arc<Folder>,
@@ -129,7 +129,7 @@ impl Disk {
     /// Makes every record appended before the call durable, with one write and one sync, while
     /// appending goes on. After [`Error::Full`] it may be tried again; any other error is fatal.
     pub fn sync(&self) -> Result<()> {
-        self.stranded.write_before(|| self.reader.history.log.sync())
+        self.reader.stranded.write_before(|| self.reader.history.log.sync())
     }
 
     /// Fails for good once a sync has failed anywhere else in the folder, which is fatal too.
@@ -171,18 +171,15 @@ impl Disk {
         self.folder.watch(self.reader.checkpoints.put(checkpoints.iter().copied().map(Ok)))
     }
 
-    /// The [stranded](Record::Stranded) blocks at `height`, with those that were stranded together with them.
-    pub fn stranded_around(&self, height: Height) -> Result<Vec<CommittedBlock>> {
-        self.stranded.around(height)
-    }
-
     /// Lets go of the stranded blocks whose heights have all been filled in.
     pub fn release_stranded(&self) -> Result<()> {
         let held = self.reader.whole_heights();
-        self.stranded.remove(|heights| Heights::from_iter([heights]).without(&held).count() == 0)
+        self.reader
+            .stranded
+            .remove(|heights| Heights::from_iter([heights]).without(&held).count() == 0)
     }
 
-    /// Fills in verified results for blocks that are held, durably. Their heights must rise.
+    /// Fills in verified results without their blocks, durably. Their heights must rise.
     pub fn fill_results(&self, heights: &[(Checkpoint, BlockResults)]) -> Result<()> {
         self.folder.watch(self.reader.recomputed.add(heights, &self.config, &self.folder))
     }
@@ -232,7 +229,7 @@ impl Disk {
             // The index of the results follows in its next upkeep.
             executed.log.prune(u64::MAX, floor)?;
             recomputed.prune(floor)?;
-            self.stranded.remove(|heights| *heights.end() < floor)?;
+            self.reader.stranded.remove(|heights| *heights.end() < floor)?;
             match stretch {
                 Some(stretch) if excess() > 0 => {
                     self.save_checkpoints(&stretch.held())?;
@@ -243,7 +240,7 @@ impl Disk {
         }
     }
 
-    /// Those that are damaged, or find no space, are left to be fetched: a full disk must be pruned.
+    /// Those that are damaged, or find no space or a bad sector, are left to be fetched: a full disk must be pruned.
     fn save_checkpoints(&self, heights: &Heights) -> Result<()> {
         let heights = heights.ranges().flat_map(|range| range.start().0..=range.end().0);
         let checkpoints =
@@ -252,7 +249,7 @@ impl Disk {
                 read => read.transpose(),
             });
         match self.reader.checkpoints.put(checkpoints) {
-            Err(Error::Full(_)) => Ok(()),
+            Err(error) if matches!(error, Error::Full(_)) || error.is_bad_sector() => Ok(()),
             saved => saved,
         }
     }

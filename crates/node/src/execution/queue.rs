@@ -63,6 +63,7 @@ struct Items {
     restoration: Option<Height>,
     /// Execution has no state yet, and builds the genesis only if no snapshot is to come.
     awaits_offers: bool,
+    wants_snapshot: bool,
     closed: bool,
 }
 
@@ -72,6 +73,7 @@ pub(crate) enum Task {
     ExecuteTentatively(Block, Vec<Batch>),
     ExecuteFromStore(Height),
     Restore(Height),
+    SaveSnapshot,
 }
 
 impl ExecutionQueue {
@@ -96,6 +98,14 @@ impl ExecutionQueue {
         self.changed.notify_one();
     }
 
+    /// Hands over the next block to execute, which the store has lost.
+    pub(crate) fn supply(&self, committed: CommittedBlock) {
+        let mut items = self.items.lock();
+        items.blocks.retain(|(queued, _)| queued.block.height > committed.block.height);
+        items.blocks.push_front((committed, Instant::now()));
+        self.changed.notify_one();
+    }
+
     /// Hands over a block that may yet be abandoned, in place of any at its height or above.
     pub(crate) fn offer(&self, block: Block, batches: Vec<Batch>) {
         let mut items = self.items.lock();
@@ -109,6 +119,12 @@ impl ExecutionQueue {
     pub(crate) fn restore(&self, height: Height) {
         self.items.lock().restoration = Some(height);
         self.end_wait_for_offers();
+    }
+
+    /// Has a snapshot taken out of turn, in place of one that is damaged.
+    pub(crate) fn ask_for_snapshot(&self) {
+        self.items.lock().wants_snapshot = true;
+        self.changed.notify_one();
     }
 
     /// Returns false if the validator is stopping.
@@ -213,6 +229,9 @@ impl ExecutionQueue {
             if let Some(restoration) = items.restoration.take() {
                 return Some(Task::Restore(restoration));
             }
+            if std::mem::take(&mut items.wants_snapshot) {
+                return Some(Task::SaveSnapshot);
+            }
             let behind = height <= items.committed;
             let candidate = items.next_candidate(last, tentative).filter(|_| !behind);
             if !items.reads.is_empty() && (may_read || !behind && candidate.is_none()) {
@@ -232,9 +251,13 @@ impl ExecutionQueue {
         None
     }
 
-    /// Returns after a second at most, since the missing block may have been filled in instead.
-    pub(crate) fn wait_for_restoration(&self) {
-        let waiting = |items: &mut Items| items.restoration.is_none() && !items.closed;
+    /// Waits for a snapshot, or for the `missing` block to be supplied. Returns after a second at most, since
+    /// it may have been filled in instead.
+    pub(crate) fn wait_for_restoration(&self, missing: Height) {
+        let waiting = |items: &mut Items| {
+            let has_come = items.blocks.front().is_some_and(|(it, _)| it.block.height == missing);
+            !has_come && items.restoration.is_none() && !items.closed
+        };
         self.changed.wait_while_for(&mut self.items.lock(), waiting, Duration::from_secs(1));
     }
 

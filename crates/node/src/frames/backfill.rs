@@ -6,7 +6,8 @@ use anyhow::Result;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyrun_protocol::{
-    Batch, Block, Checkpoint, CheckpointProof, EnvelopeResult, Epochs, Height, Notice, Qc, codec,
+    Batch, Block, BlockResults, Checkpoint, CheckpointProof, CommittedBlock, Digest,
+    EnvelopeResult, Epochs, Height, Notice, Qc, codec,
 };
 use tallyrun_store::{Error, Heights, Reader};
 
@@ -52,6 +53,12 @@ pub enum Wanted {
     /// The [`CheckpointProof`] of the highest of these heights at which the peer could begin a page.
     /// With it the asker can go on below a height that nobody holds.
     Foothold,
+    /// A page without blocks and batches. Releases before 0.4.1 ignore this request, and those below.
+    Results,
+    /// The block at `top` that has this id, and its QC if that is known, in one reply. It may be stranded.
+    Block(Digest),
+    /// The batches of that block, as a page of one height.
+    Batches(Digest),
 }
 
 /// A page comes as several replies, in order. It is empty if the peer does not hold `top`.
@@ -83,6 +90,9 @@ pub enum Part {
     Result(EnvelopeResult),
     Notice(Notice),
     End,
+    /// In place of the heading, where only results are wanted. The second is the checkpoint before, whose
+    /// work bounds their size. Height 1 has none.
+    Checkpoints(Box<(Checkpoint, Option<Checkpoint>)>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -97,7 +107,12 @@ pub struct Heading {
 impl Request {
     pub fn answer(self, history: &Reader, epochs: &Epochs) -> Vec<Reply> {
         let parts = match self.wanted {
-            Wanted::Page => return self.answer_with_page(history),
+            Wanted::Page => return self.replies(self.page(|it| parts_of(it, history))),
+            Wanted::Results => return self.replies(self.page(|it| results_of(it, history))),
+            Wanted::Batches(id) => return self.replies(self.batches(id, history)),
+            Wanted::Block(id) => {
+                self.block(id, history).map_or(Vec::new(), |it| codec::encode(&it))
+            }
             Wanted::Checkpoints => self.checkpoints(history),
             Wanted::Foothold => {
                 self.foothold(history, epochs).map_or(Vec::new(), |it| codec::encode(&it))
@@ -133,7 +148,26 @@ impl Request {
             .find_map(|(_, height)| prove(Height(height)))
     }
 
-    fn answer_with_page(self, history: &Reader) -> Vec<Reply> {
+    fn block(self, id: Digest, history: &Reader) -> Option<(Block, Option<Qc>)> {
+        let committed = history.block(self.top).ok().flatten();
+        (committed.filter(|(block, _)| self.bottom <= self.top && block.id() == id))
+            .or_else(|| self.stranded(id, history).map(|it| (it.block, it.qc)))
+    }
+
+    fn batches(self, id: Digest, history: &Reader) -> Vec<Part> {
+        let committed = history.committed(self.top).ok().flatten();
+        let committed = committed.filter(|it| self.bottom <= self.top && it.block.id() == id);
+        let Some(held) = committed.or_else(|| self.stranded(id, history)) else {
+            return Vec::new();
+        };
+        held.batches.into_iter().rev().map(Part::Batch).chain([Part::End]).collect()
+    }
+
+    fn stranded(self, id: Digest, history: &Reader) -> Option<CommittedBlock> {
+        history.stranded_around(self.top).ok()?.into_iter().find(|it| it.block.id() == id)
+    }
+
+    fn replies(self, page: Vec<Part>) -> Vec<Reply> {
         let reply = |position, parts: Vec<u8>, then| Reply {
             nonce: self.nonce,
             position,
@@ -142,7 +176,7 @@ impl Request {
         };
         let (mut replies, mut pending, mut position, mut sent) =
             (Vec::new(), Vec::new(), self.skip, 0);
-        for (count, part) in (1..).zip(self.page(history)).filter(|&(count, _)| count > self.skip) {
+        for (count, part) in (1..).zip(page).filter(|&(count, _)| count > self.skip) {
             pending = codec::encode_into(pending, &part);
             if pending.len() >= REPLY_BYTES {
                 sent += pending.len();
@@ -158,10 +192,10 @@ impl Request {
         replies
     }
 
-    fn page(self, history: &Reader) -> Vec<Part> {
+    fn page(self, parts_of: impl Fn(Height) -> Result<Option<Vec<Part>>, Error>) -> Vec<Part> {
         let (mut page, mut bytes) = (Vec::new(), 0);
         for height in (self.bottom.0.max(1)..=self.top.0).rev().take(PAGE_HEIGHTS) {
-            let parts = match parts_of(Height(height), history) {
+            let parts = match parts_of(Height(height)) {
                 Ok(Some(parts)) => parts,
                 Ok(None) | Err(Error::Pruned | Error::Damaged { .. }) => break,
                 Err(error) => {
@@ -186,8 +220,18 @@ fn parts_of(height: Height, history: &Reader) -> Result<Option<Vec<Part>>, Error
     let heading = Heading { checkpoint, block: committed.block, qc: committed.qc, parent };
     let mut parts = vec![Part::Heading(heading.into())];
     parts.extend(committed.batches.into_iter().rev().map(Part::Batch));
-    parts.extend(results.envelopes.into_iter().map(Part::Result));
-    parts.extend(results.notices.into_iter().map(Part::Notice));
-    parts.push(Part::End);
+    parts.extend(last_parts(results));
     Ok(Some(parts))
+}
+
+fn results_of(height: Height, history: &Reader) -> Result<Option<Vec<Part>>, Error> {
+    let Some((checkpoint, results)) = history.results(height)? else { return Ok(None) };
+    let previous = if height.0 > 1 { history.checkpoint(Height(height.0 - 1))? } else { None };
+    let first = Part::Checkpoints((checkpoint, previous).into());
+    Ok(Some([first].into_iter().chain(last_parts(results)).collect()))
+}
+
+fn last_parts(BlockResults { envelopes, notices }: BlockResults) -> impl Iterator<Item = Part> {
+    let notices = notices.into_iter().map(Part::Notice);
+    envelopes.into_iter().map(Part::Result).chain(notices).chain([Part::End])
 }

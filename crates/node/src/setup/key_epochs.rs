@@ -13,6 +13,8 @@ use std::{
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::Arc,
+    thread,
+    time::Duration,
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -23,6 +25,7 @@ use crate::setup::config::Config;
 /// Some times what a proof takes with a hundred seats.
 const ROOM_BYTES: usize = 64 << 10;
 const ROOM: &str = "new";
+const SPACE_POLL: Duration = Duration::from_millis(250);
 
 pub(crate) struct KeyEpochs {
     folder: PathBuf,
@@ -84,11 +87,12 @@ impl KeyEpochs {
             }
         };
         prepare().map_err(|error| self.unwritable(&error))?;
-        known.changes().iter().try_for_each(|change| self.keep(change))
+        known.changes().iter().try_for_each(|change| self.keep(change, || false))
     }
 
-    /// Returns once it would outlast a power cut.
-    pub(crate) fn keep(&self, change: &EpochChange) -> Result<()> {
+    /// Returns once it would outlast a power cut. A full disk is waited for, as long as `may_wait` says so:
+    /// a validator that runs on can prune.
+    pub(crate) fn keep(&self, change: &EpochChange, may_wait: impl Fn() -> bool) -> Result<()> {
         let (bytes, path) = (codec::encode(change), self.path(change.next.epoch));
         let write = || {
             if !path.exists() {
@@ -100,7 +104,14 @@ impl KeyEpochs {
             }
             File::open(&self.folder)?.sync_all()
         };
-        write().map_err(|error| self.unwritable(&error))?;
+        let mut has_warned = false;
+        while let Err(error) = write() {
+            ensure!(is_full(&error) && may_wait(), self.unwritable(&error));
+            if !std::mem::replace(&mut has_warned, true) {
+                tracing::error!("waiting for space: {}", self.unwritable(&error));
+            }
+            thread::sleep(SPACE_POLL);
+        }
         if let Err(error) = self.set_room_aside() {
             tracing::warn!("{}", self.unwritable(&error));
         }

@@ -2,12 +2,13 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
+    path::Path,
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use bytes::Bytes;
-use parking_lot::Mutex;
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tallyrun_protocol::{Digest, Height, ValidatorId};
 use tallyrun_state::{SavedState, SnapshotError};
 
@@ -26,11 +27,19 @@ pub(crate) struct Loan {
     pub stack: Stack,
     /// Absent until a chunk has been asked for. The loans of one height share it.
     state: Arc<Mutex<Option<SavedState>>>,
+    /// How often each chunk has been asked for. The loans of one snapshot share it, whatever their deltas.
+    asked: Arc<Mutex<BTreeMap<usize, u64>>>,
     /// The last chunks that were too long for one answer.
     long: Mutex<VecDeque<(usize, Bytes)>>,
 }
 
 impl Loans {
+    pub(super) fn end_those_of(&mut self, file: &Path) {
+        self.0.retain(|_, (loan, _)| {
+            loan.stack.base.path() != file && loan.stack.deltas.iter().all(|it| it.path() != file)
+        });
+    }
+
     /// `kept` gives the files of that height, if they have not been deleted.
     pub(super) fn lend(
         &mut self,
@@ -46,7 +55,10 @@ impl Loans {
                     Some((other, _)) => (other.stack.clone(), other.state.clone()),
                     None => (kept()?, Arc::default()),
                 };
-                Arc::new(Loan { stack, state, long: Mutex::default() })
+                let alike =
+                    self.0.values().find(|(other, _)| Arc::ptr_eq(&other.stack.base, &stack.base));
+                let asked = alike.map(|(other, _)| other.asked.clone()).unwrap_or_default();
+                Arc::new(Loan { stack, state, asked, long: Mutex::default() })
             }
         };
         self.0.insert(peer, (loan.clone(), Instant::now()));
@@ -67,6 +79,28 @@ impl Loans {
 }
 
 impl Loan {
+    /// Notes that a chunk is asked for, and checks it the second time, the fourth, and so on. Whoever gets a false
+    /// chunk comes back, and checking each time would use up the budget for serving.
+    pub(crate) fn check_if_repeated(
+        &self,
+        network: Digest,
+        index: usize,
+    ) -> Result<(), SnapshotError> {
+        let (state, mut asked) = (self.state(network)?, self.asked.lock());
+        if index >= state.chunk_count() {
+            return Ok(());
+        }
+        let times = asked.entry(index).or_default();
+        *times += 1;
+        if *times > 1 && times.is_power_of_two() { state.check(index) } else { Ok(()) }
+    }
+
+    fn state(&self, network: Digest) -> Result<MappedMutexGuard<'_, SavedState>, SnapshotError> {
+        let mut state = self.state.lock();
+        let opened = state.take().map_or_else(|| self.stack.open(network), Ok)?;
+        Ok(MutexGuard::map(state, |state| state.insert(opened)))
+    }
+
     /// Puts a chunk together from the snapshot and its deltas. One of over `long_bytes` is kept for a while.
     pub(crate) fn chunk(
         &self,
@@ -74,14 +108,10 @@ impl Loan {
         index: usize,
         long_bytes: usize,
     ) -> Result<Option<Bytes>, SnapshotError> {
-        let (mut state, mut long) = (self.state.lock(), self.long.lock());
+        let (state, mut long) = (self.state(network)?, self.long.lock());
         if let Some((_, chunk)) = long.iter().find(|(kept, _)| *kept == index) {
             return Ok(Some(chunk.clone()));
         }
-        let state = match &mut *state {
-            Some(state) => state,
-            none => none.insert(self.stack.open(network)?),
-        };
         let Some(chunk) = state.chunk(index)?.map(Bytes::from) else { return Ok(None) };
         if chunk.len() > long_bytes {
             long.push_front((index, chunk.clone()));

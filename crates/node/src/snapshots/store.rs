@@ -4,6 +4,9 @@
 //! is thus complete in itself, and depends on nothing in the chain. Nothing depends on a delta.
 //!
 //! Until there is a snapshot, deltas can follow a copy of the genesis, which has a snapshot's format and no seal.
+//!
+//! An older snapshot stays as a *spare* while a gap follows it. If no peer has the gap's results, they can be
+//! computed from nothing else. No start and no peer uses a spare, and retention does not wait for it.
 
 use std::{
     fs::{self, DirEntry, File},
@@ -14,8 +17,10 @@ use std::{
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
+use rustix::io::Errno;
 use tallyrun_protocol::{Genesis, Height, ValidatorId};
 use tallyrun_state::{Delta, DeltaFile, Seal, SnapshotError, SnapshotFile, State};
+use tallyrun_store::{Heights, Reader};
 
 use super::{
     loans::{Loan, Loans},
@@ -23,6 +28,7 @@ use super::{
 };
 
 const EXTENSION: &str = "snapshot";
+const SPARE_EXTENSION: &str = "spare";
 const DELTA_EXTENSION: &str = "delta";
 const DELTAS: &str = "deltas";
 /// Each piece of a longer chunk could cost the whole chunk's patching, so then the snapshot is served alone.
@@ -36,6 +42,8 @@ pub(crate) struct SnapshotStore {
     files: Mutex<Files>,
     /// Held while snapshots are named or deleted, which waits for the disk.
     changing: Mutex<()>,
+    /// Without it, no spares are kept.
+    history: Option<Reader>,
 }
 
 /// Where a snapshot that is being written comes from. There can be one draft of each kind.
@@ -49,16 +57,34 @@ pub(crate) enum Origin {
 struct Files {
     /// Oldest first.
     kept: Vec<Arc<SnapshotFile>>,
+    /// Oldest first.
+    spares: Vec<Arc<SnapshotFile>>,
     genesis: Option<Arc<SnapshotFile>>,
     /// Oldest first. Some may follow a snapshot that is still being written, or none.
     deltas: Vec<Arc<DeltaFile>>,
     loans: Loans,
 }
 
+impl Files {
+    fn all(&self) -> impl Iterator<Item = &Arc<SnapshotFile>> {
+        self.spares.iter().chain(&self.kept)
+    }
+}
+
 impl SnapshotStore {
     /// It is empty until it is [opened](Self::open).
     pub(crate) fn new(data: &Path) -> Self {
-        Self { dir: data.join("snapshots"), files: Mutex::default(), changing: Mutex::default() }
+        Self {
+            dir: data.join("snapshots"),
+            files: Mutex::default(),
+            changing: Mutex::default(),
+            history: None,
+        }
+    }
+
+    /// It keeps spares for the gaps in this history.
+    pub(crate) fn beside(self, history: Reader) -> Self {
+        Self { history: Some(history), ..self }
     }
 
     /// Deletes drafts, and moves aside the files whose index is damaged. The snapshots that it keeps are durable.
@@ -70,6 +96,13 @@ impl SnapshotStore {
             match unless_damaged(SnapshotFile::open(path))?.filter(|file| file.seal().is_some()) {
                 Some(file) => files.kept.push(file.into()),
                 None => damaged.push(path),
+            }
+        }
+        for path in paths.iter().filter(|path| has_extension(path, SPARE_EXTENSION)) {
+            match SnapshotFile::open(path).inspect_err(|error| tracing::warn!("{error}")) {
+                Ok(file) => files.spares.push(file.into()),
+                Err(SnapshotError::Io { .. } | SnapshotError::UnknownVersion { .. }) => {}
+                Err(_) => damaged.push(path),
             }
         }
         if let Some(path) = paths.iter().find(|path| path.ends_with(GENESIS)) {
@@ -130,6 +163,35 @@ impl SnapshotStore {
             }
         }
         Ok(None)
+    }
+
+    /// Stops using the file that this error shows to be damaged, if it does, and moves it aside.
+    /// Returns whether that was a snapshot.
+    pub(crate) fn give_up(&self, error: &SnapshotError) -> bool {
+        let is_bad_sector = |error| Errno::from_io_error(error) == Some(Errno::IO);
+        if let SnapshotError::Io { error, .. } = error
+            && !is_bad_sector(error)
+            && error.kind() != io::ErrorKind::UnexpectedEof
+        {
+            return false;
+        }
+        tracing::error!("{error}");
+        let (path, _alone) = (error.path(), self.changing.lock());
+        {
+            let Files { kept, spares, genesis, deltas, loans } = &mut *self.files.lock();
+            kept.retain(|file| file.path() != path);
+            spares.retain(|file| file.path() != path);
+            genesis.take_if(|file| file.path() == path);
+            deltas.retain(|file| file.path() != path);
+            loans.end_those_of(path);
+        }
+        // A file that was lent may have been deleted since.
+        if path.exists()
+            && let Err(error) = tallyrun_store::set_aside(path)
+        {
+            tracing::warn!("{error}");
+        }
+        !has_extension(path, DELTA_EXTENSION)
     }
 
     fn set_aside(&self, delta: &Arc<DeltaFile>) -> Result<()> {
@@ -247,11 +309,48 @@ impl SnapshotStore {
     }
 
     fn keep_only_the_newest(&self) -> io::Result<()> {
-        let old: Vec<_> = {
-            let kept = &mut self.files.lock().kept;
-            kept.drain(..kept.len().saturating_sub(1)).collect()
-        };
-        old.iter().try_for_each(|file| fs::remove_file(self.path(height(file))))
+        let kept = self.files.lock().kept.clone();
+        for old in &kept[..kept.len().saturating_sub(1)] {
+            let (path, is_needed) = (self.path(height(old)), self.is_below_a_gap(height(old)));
+            self.files.lock().kept.remove(0);
+            if !is_needed {
+                fs::remove_file(path)?;
+                continue;
+            }
+            let spare = path.with_added_extension(SPARE_EXTENSION);
+            fs::rename(path, &spare)?;
+            let file = SnapshotFile::open(&spare).map_err(io::Error::other)?;
+            let spares = &mut self.files.lock().spares;
+            spares.retain(|other| height(other) != height(old));
+            spares.push(file.into());
+            spares.sort_by_key(|file| height(file));
+        }
+        Ok(())
+    }
+
+    /// Whether a height is lacking between this snapshot and the next, to which retention has left the way.
+    fn is_below_a_gap(&self, snapshot: Height) -> bool {
+        let next =
+            self.files.lock().all().map(|file| height(file)).filter(|&it| it > snapshot).min();
+        self.history.as_ref().zip(next).is_some_and(|(history, next)| {
+            let lacking =
+                Heights::from_iter([snapshot + 1..=next]).without(&history.whole_heights());
+            lacking.count() > 0 && history.floor() <= snapshot + 1
+        })
+    }
+
+    /// Deletes those whose gaps have been filled, or which retention has passed.
+    pub(crate) fn release_spares(&self) -> io::Result<()> {
+        let spares = self.files.lock().spares.clone();
+        // With no snapshot above one, it cannot be told what it is needed for.
+        for spare in spares.iter().filter(|it| Some(height(it)) < self.newest()) {
+            let _alone = self.changing.lock();
+            if !self.is_below_a_gap(height(spare)) {
+                self.files.lock().spares.retain(|other| !Arc::ptr_eq(other, spare));
+                fs::remove_file(spare.path())?;
+            }
+        }
+        Ok(())
     }
 
     pub(crate) fn oldest(&self) -> Option<Height> {
@@ -262,8 +361,15 @@ impl SnapshotStore {
         self.files.lock().kept.last().map(|file| height(file))
     }
 
+    /// It may be a spare.
     pub(crate) fn newest_below(&self, limit: Height) -> Option<Arc<SnapshotFile>> {
-        self.files.lock().kept.iter().rfind(|file| height(file) < limit).cloned()
+        let files = self.files.lock();
+        files.all().filter(|file| height(file) < limit).max_by_key(|file| height(file)).cloned()
+    }
+
+    /// Those of the newest snapshot or of the saved genesis, or 0.
+    pub(crate) fn base_bytes(&self) -> u64 {
+        self.newest_stack().map_or(0, |stack| stack.base.bytes())
     }
 
     /// Whether it has a snapshot or the genesis, for deltas to follow.
@@ -293,7 +399,7 @@ impl SnapshotStore {
 
     /// The state at `wanted`, for a peer.
     pub(crate) fn lend(&self, peer: ValidatorId, wanted: Height) -> Option<Arc<Loan>> {
-        let Files { kept, genesis, deltas, loans } = &mut *self.files.lock();
+        let Files { kept, genesis, deltas, loans, .. } = &mut *self.files.lock();
         loans.lend(peer, wanted, || {
             let base = genesis.iter().chain(&*kept).rfind(|base| height(base) <= wanted)?;
             let deltas = (deltas.iter())

@@ -210,6 +210,14 @@ impl Maker<'_> {
                 "the same beside blocks",
                 PeerMessage::SnapshotReply(snapshots::Reply::OfferBesideBlocks(seal())),
             ),
+            other(
+                "the same links as a renewal",
+                PeerMessage::SnapshotReply(snapshots::Reply::Renewal(seal().proof.into())),
+            ),
+            other(
+                "a request for a renewal",
+                PeerMessage::SnapshotRequest(snapshots::Request::Renewal(Height(1))),
+            ),
         ]
     }
 

@@ -37,7 +37,7 @@ pub(crate) struct Limit {
     pub is_query: bool,
 }
 
-pub(crate) const KINDS: usize = 24;
+pub(crate) const KINDS: usize = 26;
 
 /// A new kind must be given a limit here, and then a worst case in `cases.rs`.
 pub(crate) fn limit(message: &PeerMessage) -> Limit {
@@ -66,6 +66,8 @@ pub(crate) fn limit(message: &PeerMessage) -> Limit {
         PeerMessage::SnapshotReply(snapshots::Reply::Offer(_)) => (17, 0, false),
         PeerMessage::SnapshotReply(snapshots::Reply::OfferBesideBlocks(_)) => (18, 0, false),
         PeerMessage::SnapshotReply(snapshots::Reply::Piece(_)) => (19, 0, false),
+        PeerMessage::SnapshotRequest(snapshots::Request::Renewal(_)) => (24, 0, true),
+        PeerMessage::SnapshotReply(snapshots::Reply::Renewal(_)) => (25, 0, false),
         PeerMessage::BackfillRequest(_) => (20, 0, true),
         PeerMessage::BackfillReply(_) => (21, 0, false),
         PeerMessage::Release(_) => (22, 0, false),

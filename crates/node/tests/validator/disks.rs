@@ -32,12 +32,17 @@ async fn gauge(network: &Network, validator: usize, name: &str) -> u64 {
     value.unwrap().parse().unwrap()
 }
 
-async fn until_gauge(network: &Network, validator: usize, name: &str, holds: fn(u64) -> bool) {
+pub(crate) async fn until_gauge(
+    network: &Network,
+    validator: usize,
+    name: &str,
+    holds: fn(u64) -> bool,
+) {
     eventually(async || holds(gauge(network, validator, name).await).then_some(())).await;
 }
 
 /// It leaves the balances alone.
-async fn grow(network: &Network, validator: usize) -> Height {
+pub(crate) async fn grow(network: &Network, validator: usize) -> Height {
     network.settle(validator, &network.payment(u64::MAX, 100_000)).await.height()
 }
 
@@ -78,7 +83,7 @@ async fn pay_long_ago(network: &mut Network) -> (Envelope, CertifiedResult) {
 }
 
 /// Flips a bit in the first copy of `wanted` among a log's files, and returns how the errors begin.
-fn damage(log: &Path, wanted: &[u8]) -> String {
+pub(crate) fn damage(log: &Path, wanted: &[u8]) -> String {
     let (path, offset, mut bytes) = (0..)
         .find_map(|number| {
             let path = log.join(format!("{number:010}.log"));
@@ -492,11 +497,8 @@ fn may_mount() -> bool {
 
 const MOUNT: [&str; 6] = ["mount", "-t", "tmpfs", "-o", "size=16m", "small"];
 
-#[tokio::test]
-async fn an_epoch_that_ends_on_a_full_disk_does_not_keep_the_validator_from_starting_again() {
-    if !may_mount() {
-        return;
-    }
+/// Validator 3, which is returned, has its data and its proofs of epochs on a small disk.
+async fn with_a_small_disk() -> (Network, Node, tempfile::TempDir) {
     let (mut network, disk) = (Network::lay_out(4), tempfile::tempdir().unwrap());
     assert!(Command::new(MOUNT[0]).args(&MOUNT[1..]).arg(disk.path()).status().unwrap().success());
     let copied = Command::new("cp")
@@ -508,13 +510,42 @@ async fn an_epoch_that_ends_on_a_full_disk_does_not_keep_the_validator_from_star
     let config = network.config(3);
     (config.data, config.key_epochs) = (disk.path().join("data"), Some(disk.path().join("epochs")));
     config.admission.min_free_mib = 1;
-    let config = config.clone();
     let node = Node::start(config.clone(), Hooks::default()).unwrap();
     (0..3).for_each(|validator| network.start(validator, Hooks::default()));
     for validator in 0..4 {
         network.until(validator, |status| status.health.healthy).await;
     }
+    (network, node, disk)
+}
 
+#[tokio::test]
+async fn a_validator_outlasts_a_second_end_of_an_epoch_on_a_full_disk() {
+    if !may_mount() {
+        return;
+    }
+    let (mut network, node, disk) = with_a_small_disk().await;
+    // As after one end: the room that was set aside has been used.
+    fs::remove_file(network.config(3).key_epochs().join("new")).unwrap();
+    let mut ballast = fs::File::create(disk.path().join("ballast")).unwrap();
+    while ballast.write_all(&[0; 4096]).is_ok() {}
+    let height = replace_keys(&mut network, 1).await;
+    let attempt = network.config(3).key_epochs().join("new");
+    eventually(async || attempt.exists().then_some(())).await;
+    grow(&network, 0).await;
+
+    ballast.set_len(0).unwrap();
+    network.until(3, |status| status.health.healthy && status.executed >= height).await;
+    node.stop().unwrap();
+    assert!(Command::new("umount").arg("--lazy").arg(disk.path()).status().unwrap().success());
+}
+
+#[tokio::test]
+async fn an_epoch_that_ends_on_a_full_disk_does_not_keep_the_validator_from_starting_again() {
+    if !may_mount() {
+        return;
+    }
+    let (mut network, node, disk) = with_a_small_disk().await;
+    let config = network.config(3).clone();
     let mut ballast = fs::File::create(disk.path().join("ballast")).unwrap();
     let mut fill = || while ballast.write_all(&[0; 4096]).is_ok() {};
     fill();

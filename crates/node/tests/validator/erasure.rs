@@ -9,7 +9,7 @@ use std::{
 
 use tallyrun_consensus::{Message, Now};
 use tallyrun_node::{Hooks, Interceptor, Outgoing, config::History};
-use tallyrun_protocol::{Block, Digest, Envelope, Height, ValidatorId, api::Fate};
+use tallyrun_protocol::{Block, CertifiedBlock, Digest, Envelope, Height, ValidatorId, api::Fate};
 use tallyrun_store::Reader;
 
 use crate::{
@@ -17,7 +17,7 @@ use crate::{
     gaps::{read_chain, start_by_snapshot},
     network::{Network, eventually},
     sieve::sieve,
-    snapshots::{frequent, running, snapshot_above},
+    snapshots::{frequent, pruned_past, running, snapshot_above},
 };
 
 const DELTA_PERIOD_MS: u64 = 1_000;
@@ -121,7 +121,10 @@ async fn away_from_peers_that_hide(network: &mut Network, hidden: u64) -> Height
 
 /// Validator 3 is stopped, and holds the block above the returned height, which its peers hide.
 async fn about_to_strand() -> (Network, Envelope, Height) {
-    let mut network = Network::running(4).await;
+    about_to_strand_in(Network::running(4).await).await
+}
+
+async fn about_to_strand_in(mut network: Network) -> (Network, Envelope, Height) {
     let envelope = network.payment(25, 100_000);
     network.settle(3, &envelope).await;
     // Without certificates a block commits by its child's QC, so that child is always held.
@@ -174,4 +177,40 @@ async fn a_gap_that_stays_takes_neither_the_snapshots_checkpoint_nor_the_receipt
     let id = network.layout.genesis.network();
     let history = Reader::inspect(&network.config(3).data, id).unwrap();
     assert!(matches!(history.checkpoint(Height(first.0 - 1)), Ok(Some(_))));
+}
+
+#[tokio::test]
+async fn a_block_that_a_peer_has_stranded_is_served_many_snapshots_later_by_one_that_has_pruned_its_start()
+ {
+    let mut network = Network::lay_out(4);
+    network.config(3).history = History { retention_mib: Some(0), ..frequent() };
+    network.start_the_rest().await;
+    pruned_past(&network, 3, Height(1)).await;
+    network.stop(3);
+    network.config(3).history = frequent();
+    let data = network.config(3).data.clone();
+    // So it cannot fill in its start before the peers hide that.
+    std::os::unix::fs::symlink("nowhere/at/all", data.join("backfill")).unwrap();
+    network.start(3, Hooks::default());
+    let (mut network, _, last) = about_to_strand_in(network).await;
+    fs::remove_file(data.join("backfill")).unwrap();
+
+    // It can never read its own copy.
+    fs::create_dir_all(data.join("stranded/1-1000000-0")).unwrap();
+    start_by_snapshot(&mut network, 3, last + 40).await;
+    for _ in 0..3 {
+        let status = network.until(3, |status| status.certified > last + 40).await;
+        snapshot_above(&mut network, 3, status.certified).await;
+    }
+    let (path, theirs) =
+        (format!("/v1/blocks?height={}", last + 1), network.config(0).data.join("stranded"));
+    fs::create_dir_all(&theirs).unwrap();
+    eventually(async || {
+        // The peer only hides that height, and so lets go of the file now and then.
+        for file in fs::read_dir(data.join("stranded")).unwrap().flatten() {
+            fs::hard_link(file.path(), theirs.join(file.file_name())).ok();
+        }
+        network.get::<Vec<CertifiedBlock>>(3, &path).await.ok()
+    })
+    .await;
 }

@@ -50,6 +50,11 @@ impl SavedState {
         self.last.finish().map_err(|error| self.base.file.source.damaged(error))
     }
 
+    /// The manifest is the first of them.
+    pub fn chunk_count(&self) -> usize {
+        1 + self.keys.len()
+    }
+
     /// It is not checked against the state root. Nothing if there is no such chunk.
     pub fn chunk(&self, index: usize) -> Result<Option<Vec<u8>>, SnapshotError> {
         let chunk = match index {
@@ -60,6 +65,26 @@ impl SavedState {
             }),
         };
         chunk.map(Some)
+    }
+
+    /// Checks a chunk against the last checkpoint. The snapshot is blamed only if it fails by itself.
+    pub fn check(&self, index: usize) -> Result<(), SnapshotError> {
+        let Some(key) = index.checked_sub(1).and_then(|nth| self.keys.get(nth)) else {
+            return Ok(());
+        };
+        let base = &self.base.file;
+        if let Some(&index) = self.indexes.get(key) {
+            self.first
+                .check(index, &base.chunk(index)?)
+                .map_err(|error| base.source.damaged(error))?;
+        }
+        let Some(last) = self.deltas.last() else { return Ok(()) };
+        let patched = self.with_layers(index, |part, nth, contents, patches| {
+            Some(part.patched(nth, contents, patches))
+        })?;
+        let checked =
+            patched.ok_or(ChunkError(index)).and_then(|chunk| self.last.check(index, &chunk));
+        checked.map_err(|error| last.file.source.damaged(error))
     }
 
     fn with_layers<T>(

@@ -2,12 +2,15 @@
 
 use std::{collections::BTreeMap, path::Path, sync::Arc};
 
+use serde::Serialize;
 use tallyrun_consensus::{Evidence, Record, Recovered, Safety};
-use tallyrun_protocol::{Batch, Block, Digest, Epoch, EpochChange, Height, Qc, Tip, ValidatorId};
+use tallyrun_protocol::{
+    Batch, Block, Digest, Epoch, EpochChange, Height, Qc, Tip, ValidatorId, codec,
+};
 
 use super::{Commit, History, Label};
 use crate::{
-    Result,
+    Error, Result,
     log::{Log, Place},
 };
 
@@ -19,12 +22,51 @@ pub(crate) struct Chain {
     log: Arc<Log>,
     pub history: Arc<History>,
     root: Option<Root>,
-    safety: Option<Place>,
-    blocks: BTreeMap<(Height, Digest), Place>,
-    batches: BTreeMap<(ValidatorId, Tip), Place>,
-    evidence: Vec<Place>,
+    safety: Option<Alive>,
+    blocks: BTreeMap<(Height, Digest), Alive>,
+    batches: BTreeMap<(ValidatorId, Tip), Alive>,
+    evidence: Vec<Alive>,
     /// The proof of each, which is never pruned.
-    epochs: BTreeMap<Epoch, Place>,
+    epochs: BTreeMap<Epoch, Alive>,
+    /// Why the start recovered only the first of those, if it did.
+    pub lost_proof: Option<Error>,
+}
+
+/// A record that a restart would need. It stays in memory, so that damage cannot keep it from being written again.
+#[derive(Debug)]
+struct Alive {
+    place: Place,
+    body: Body,
+}
+
+#[derive(Debug, Serialize)]
+#[serde(untagged)]
+enum Body {
+    Safety(Box<Safety>),
+    Block(Block),
+    Batch(Batch),
+    Evidence(Box<Evidence>),
+    Epoch(Arc<EpochChange>),
+}
+
+impl Body {
+    fn label(&self) -> Label {
+        match self {
+            Self::Safety(_) => Label::Safety,
+            Self::Block(block) => Label::Block(block.height),
+            Self::Batch(batch) => Label::Batch { lane: batch.lane, sequence: batch.tip().sequence },
+            Self::Evidence(_) => Label::Evidence,
+            Self::Epoch(change) => Label::Epoch(change.next.epoch),
+        }
+    }
+
+    fn append_to(self, log: &Log) -> Alive {
+        Alive { place: self.write(log), body: self }
+    }
+
+    fn write(&self, log: &Log) -> Place {
+        log.append(None, &(self.label(), self))
+    }
 }
 
 /// The last commit.
@@ -47,20 +89,20 @@ impl Chain {
         scan.finish(log)
     }
 
-    pub(crate) fn inspect(dir: &Path) -> Result<(Arc<History>, Recovered)> {
+    pub(crate) fn inspect(dir: &Path) -> Result<(Self, Recovered)> {
         let mut scan = Scan::default();
         let log = Log::inspect(dir, |place, record| scan.see(place, record))?;
-        scan.finish(log).map(|(chain, recovered)| (chain.history, recovered))
+        scan.finish(log)
     }
 
     pub(crate) fn append(&mut self, record: &Record) -> Result<()> {
         match record {
             Record::Safety(safety) => {
-                self.safety = Some(self.log.append(None, &(Label::Safety, safety)));
+                self.safety = Some(Body::Safety(safety.clone().into()).append_to(&self.log));
             }
             Record::Block(block) if block.height > self.height() => {
-                let place = self.log.append(None, &(Label::Block(block.height), block));
-                self.blocks.insert((block.height, block.id()), place);
+                let alive = Body::Block(block.clone()).append_to(&self.log);
+                self.blocks.insert((block.height, block.id()), alive);
             }
             Record::Batch(batch) if !self.covers(batch.lane, batch.tip().sequence) => {
                 self.place(batch);
@@ -84,7 +126,7 @@ impl Chain {
             Record::Evidence(evidence) => self.keep(evidence),
             Record::Epoch(change) => {
                 let epoch = change.next.epoch;
-                self.epochs.insert(epoch, self.log.append(None, &(Label::Epoch(epoch), change)));
+                self.epochs.insert(epoch, Body::Epoch(change.clone()).append_to(&self.log));
             }
             // The committed chain has passed them.
             Record::Block(_) | Record::Batch(_) | Record::Restore(_) => {}
@@ -92,7 +134,7 @@ impl Chain {
             Record::Stranded(_) => {}
         }
         if self.log.should_roll() {
-            self.roll()?;
+            self.roll();
         }
         self.log.spill()
     }
@@ -106,9 +148,8 @@ impl Chain {
     }
 
     fn place(&mut self, batch: &Batch) -> Place {
-        let (lane, tip) = (batch.lane, batch.tip());
-        let label = Label::Batch { lane, sequence: tip.sequence };
-        *self.batches.entry((lane, tip)).or_insert_with(|| self.log.append(None, &(label, batch)))
+        let append = || Body::Batch(batch.clone()).append_to(&self.log);
+        self.batches.entry((batch.lane, batch.tip())).or_insert_with(append).place
     }
 
     fn commit(
@@ -138,32 +179,42 @@ impl Chain {
         let against = kept.iter().filter(|kept| kept.culprit() == evidence.culprit()).count();
         if against < MAX_EVIDENCE_PER_CULPRIT && !kept.contains(evidence) {
             kept.push(evidence.clone());
-            self.evidence.push(self.log.append(None, &(Label::Evidence, evidence)));
+            self.evidence.push(Body::Evidence(evidence.clone().into()).append_to(&self.log));
         }
     }
 
-    fn roll(&mut self) -> Result<()> {
+    fn roll(&mut self) {
         let pending = self
             .blocks
             .values_mut()
             .chain(self.batches.values_mut())
             .chain(self.epochs.values_mut());
         let mut alive: Vec<_> = pending.chain(&mut self.safety).chain(&mut self.evidence).collect();
-        alive.sort_unstable();
+        alive.sort_unstable_by_key(|it| it.place);
 
         // What lingers is copied forward, a little at a time, or it would pin old segments for ever.
         let closing = self.log.last_segment();
         let mut allowance = i64::from(self.log.segment_bytes() / 16);
-        for place in alive.iter_mut().take_while(|place| place.start.segment + 1 < closing) {
-            **place = self.log.copy(**place)?;
-            allowance -= i64::from(place.len);
+        for old in alive.iter_mut().take_while(|it| it.place.start.segment + 1 < closing) {
+            old.place = old.body.write(&self.log);
+            allowance -= i64::from(old.place.len);
             if allowance <= 0 {
                 break;
             }
         }
-        let root = self.root.as_ref().map(|root| root.place);
-        self.log.roll(alive.into_iter().map(|place| *place).chain(root).collect());
-        Ok(())
+        let root = self
+            .root
+            .as_ref()
+            .map(|root| (root.place, Label::Commit(root.commit.without_batches())));
+        let labelled = alive.into_iter().map(|it| (it.place, it.body.label())).chain(root);
+        self.log
+            .roll_labelled(labelled.map(|(place, label)| (place, codec::encode(&label))).collect());
+    }
+}
+
+impl Commit {
+    fn without_batches(&self) -> Self {
+        Self { cut: self.cut.clone(), batches: Vec::new(), ..*self }
     }
 }
 
@@ -198,43 +249,60 @@ impl Scan {
             batches: BTreeMap::new(),
             evidence: Vec::new(),
             epochs: BTreeMap::new(),
+            lost_proof: None,
         };
+        let mut proofs = BTreeMap::new();
         let mut recovered = Recovered::default();
         // The latest first, because a record may have been replaced or copied.
         for (label, place) in self.others.into_iter().rev() {
             match label {
                 Label::Safety if chain.safety.is_none() => {
-                    recovered.safety = Some(log.read::<(Label, Safety)>(place)?.1);
-                    chain.safety = Some(place);
+                    let (_, safety): (Label, Safety) = log.read(place)?;
+                    recovered.safety = Some(safety.clone());
+                    chain.safety = Some(Alive { place, body: Body::Safety(safety.into()) });
                 }
                 Label::Block(height) if height > chain.height() => {
                     let (_, block): (Label, Block) = log.read(place)?;
                     chain.blocks.entry((height, block.id())).or_insert_with(|| {
-                        recovered.blocks.push(block);
-                        place
+                        recovered.blocks.push(block.clone());
+                        Alive { place, body: Body::Block(block) }
                     });
                 }
                 Label::Batch { lane, sequence } if !chain.covers(lane, sequence) => {
                     let (_, batch): (Label, Batch) = log.read(place)?;
                     chain.batches.entry((lane, batch.tip())).or_insert_with(|| {
-                        recovered.batches.push(batch);
-                        place
+                        recovered.batches.push(batch.clone());
+                        Alive { place, body: Body::Batch(batch) }
                     });
                 }
-                Label::Epoch(epoch) => _ = chain.epochs.entry(epoch).or_insert(place),
+                Label::Epoch(epoch) => _ = proofs.entry(epoch).or_insert(place),
                 Label::Evidence => {
-                    let (_, evidence): (Label, Evidence) = log.read(place)?;
+                    let (_, evidence): (Label, Evidence) = match log.read(place) {
+                        Err(error) if error.is_damage() => {
+                            tracing::warn!("some evidence of equivocation is lost: {error}");
+                            continue;
+                        }
+                        read => read?,
+                    };
                     let mut kept = chain.history.evidence.lock();
                     if !kept.contains(&evidence) {
-                        kept.push(evidence);
-                        chain.evidence.push(place);
+                        kept.push(evidence.clone());
+                        chain.evidence.push(Alive { place, body: Body::Evidence(evidence.into()) });
                     }
                 }
                 _ => {}
             }
         }
-        for &place in chain.epochs.values() {
-            recovered.epochs.push(log.read::<(Label, Arc<EpochChange>)>(place)?.1);
+        for (epoch, place) in proofs {
+            let (_, change): (Label, Arc<EpochChange>) = match log.read(place) {
+                Err(error) if error.is_damage() => {
+                    chain.lost_proof = Some(error);
+                    break;
+                }
+                read => read?,
+            };
+            recovered.epochs.push(change.clone());
+            chain.epochs.insert(epoch, Alive { place, body: Body::Epoch(change) });
         }
         recovered.blocks.reverse();
         recovered.batches.reverse();

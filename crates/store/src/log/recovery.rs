@@ -70,12 +70,17 @@ impl Log {
         let (segment, opening, synced) = last_segment(dir, mark.synced)?;
         let start = Position::start_of(segment.number);
         let mut log = Self::new(dir, Tail::new(mark.beginning, &opening, start));
-        for &place in &opening.alive {
-            match log.payload(place) {
+        for (nth, &place) in opening.alive.iter().enumerate() {
+            let record = match (log.payload(place), opening.labels.get(nth)) {
                 // It reads as pruned if its file is lost, and the mark was written anew.
-                Err(Error::Damaged { .. } | Error::Pruned) if rigour == Rigour::Lenient => {}
-                read => _ = replay(place, &read?).ok_or_else(|| log.damaged(place.start))?,
-            }
+                (Err(Error::Damaged { .. } | Error::Pruned), _) if rigour == Rigour::Lenient => {
+                    continue;
+                }
+                // It has most likely been superseded since.
+                (Err(error), Some(label)) if error.is_damage() => label.clone(),
+                (read, _) => read?,
+            };
+            replay(place, &record).ok_or_else(|| log.damaged(place.start))?;
         }
 
         let mut contents = Vec::new();

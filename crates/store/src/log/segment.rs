@@ -24,6 +24,9 @@ pub(crate) struct Opening {
     pub previous: Vec<(Height, Place)>,
     /// The earlier records that still mattered, oldest first.
     pub alive: Vec<Place>,
+    /// One for each of those, or none. They follow the rest, where releases before 0.4.1 do not look.
+    #[serde(skip)]
+    pub labels: Vec<Vec<u8>>,
 }
 
 #[derive(Debug)]
@@ -59,7 +62,11 @@ impl Segment {
         self.file.read_exact_at(&mut header, 0).expected_at(&self.path, 0)?;
         let len = u64::from(frame::claimed_len(&header)).min(self.len()?) as u32;
         frame::payload(&self.read(Place { start, len })?, start)
-            .and_then(|payload| postcard::from_bytes(payload).ok())
+            .and_then(|payload| postcard::take_from_bytes(payload).ok())
+            .map(|(opening, rest)| Opening {
+                labels: postcard::from_bytes(rest).unwrap_or_default(),
+                ..opening
+            })
             .ok_or_else(|| Error::damaged(&self.path, 0u64))
     }
 

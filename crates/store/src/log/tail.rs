@@ -77,14 +77,18 @@ impl Tail {
         frame::push(&mut self.growing.bytes, start, write)
     }
 
-    pub(crate) fn roll(&mut self, alive: Vec<Place>) {
+    pub(crate) fn roll(&mut self, alive: Vec<Place>, labels: Vec<Vec<u8>>) {
         self.seal();
         self.bytes_before += u64::from(self.end().offset);
         self.growing.start = Position::start_of(self.growing.start.segment + 1);
         (self.first_height, self.carried) = (self.next_height(), alive.len());
         let previous = mem::take(&mut self.contents);
         let Self { first_height, bytes_before, .. } = *self;
-        self.push(frame::encoding(&Opening { first_height, bytes_before, previous, alive }));
+        let opening = Opening { first_height, bytes_before, previous, alive, labels };
+        match opening.labels.is_empty() {
+            true => self.push(frame::encoding(&opening)),
+            false => self.push(frame::encoding(&(&opening, &opening.labels))),
+        };
     }
 
     /// All that is unwritten. Readers find each chunk here until it is reported [`Self::written`].

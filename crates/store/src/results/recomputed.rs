@@ -1,4 +1,4 @@
-//! Results that were lost, and computed again from blocks that are held.
+//! Results that were lost or skipped, and then computed again or fetched without their blocks.
 //!
 //! The heights of a log rise, so these are kept in logs of their own, of the same kind.
 
@@ -59,10 +59,10 @@ impl Recomputed {
         })?;
         executed.log.sync()?;
         let has_room = |bytes| folder.check_room(bytes).is_ok();
-        executed.ids.iter().try_for_each(|ids| ids.tidy(Height(0), &has_room))
+        executed.ids.iter().try_for_each(|ids| ids.tidy(executed.log.floor(), &has_room))
     }
 
-    /// Drops what it can below `keep`. The indexes follow at the next start.
+    /// Drops what it can below `keep`. The indexes follow at the next addition or start.
     pub(crate) fn prune(&self, keep: Height) -> Result<()> {
         self.logs().iter().try_for_each(|executed| executed.log.prune(u64::MAX, keep))
     }

@@ -7,5 +7,6 @@ mod folder;
 mod model;
 mod reading;
 mod results;
+mod sectors;
 mod stranded;
 mod traffic;

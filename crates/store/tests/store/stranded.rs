@@ -24,7 +24,7 @@ fn stranded_blocks_outlast_a_restart_and_stay_until_their_heights_are_filled_in_
         fill_in(&store, &chain, 102..=150);
         disk.release_stranded().unwrap();
         disk.prune(0, Height(100)).unwrap();
-        assert_eq!(disk.stranded_around(Height(101)).unwrap(), blocks);
+        assert_eq!(store.reader().stranded_around(Height(101)).unwrap(), blocks);
 
         match prunes {
             true => disk.prune(0, Height(290)).unwrap(),
@@ -43,6 +43,6 @@ fn a_damaged_file_of_stranded_blocks_is_kept_and_not_believed() {
     store.append(&Record::Stranded(vec![chain[100].committed.clone()])).unwrap();
     let folder = dir.path().join("stranded");
     flip(&files(&folder)[0], 20);
-    assert_eq!(store.disk().stranded_around(Height(101)).unwrap(), []);
+    assert_eq!(store.reader().stranded_around(Height(101)).unwrap(), []);
     assert_eq!(files(&folder)[0].extension().unwrap(), "damaged");
 }

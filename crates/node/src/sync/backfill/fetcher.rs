@@ -11,7 +11,7 @@ use std::{
 use rand::seq::SliceRandom;
 use tallyrun_protocol::{Height, ValidatorId};
 
-use super::page::{Falsehood, Page};
+use super::page::{Content, Falsehood, Page};
 use crate::{
     frames::backfill::{
         ANSWER_BYTES, PAGE_BYTES, PAGE_HEIGHTS, REPLY_BYTES, Reply, Request, Then, Wanted,
@@ -44,6 +44,7 @@ pub(super) enum Failure {
 pub(super) struct Fetcher<'a> {
     ask: &'a dyn Fn(ValidatorId, Request),
     replies: &'a Receiver<Reply>,
+    wanted: Wanted,
     /// The lowest height of the gap.
     bottom: Height,
     /// The peers that are still worth asking, with how long each has taken so far.
@@ -76,7 +77,21 @@ impl<'a> Fetcher<'a> {
     ) -> Self {
         let sources = sources.map(|peer| (peer, Duration::ZERO)).collect();
         let (reserve, errands) = Default::default();
-        Self { ask, replies, bottom, sources, reserve, errands, page_heights: 1 }
+        Self {
+            ask,
+            replies,
+            wanted: Wanted::Page,
+            bottom,
+            sources,
+            reserve,
+            errands,
+            page_heights: 1,
+        }
+    }
+
+    /// For pages that hold less than whole heights.
+    pub(super) fn wanting(self, wanted: Wanted) -> Self {
+        Self { wanted, ..self }
     }
 
     /// Adds peers that cannot be reached now, as if they had been given up at once.
@@ -92,14 +107,14 @@ impl<'a> Fetcher<'a> {
     pub(super) fn fetch(
         &mut self,
         top: Height,
-        page: &mut Page,
+        page: &mut Page<impl Content>,
     ) -> Result<Option<(ValidatorId, Failure)>, Stopped> {
         let started = Instant::now();
         self.ask_ahead(top);
         let Some(&Errand { peer, request, .. }) = self.errands.front() else { return Ok(None) };
         let failure = self.read_first(page)?;
         self.errands.pop_front();
-        page.heights.retain(|(whole, _)| whole.checkpoint.height >= request.bottom);
+        page.heights.truncate(top.since(request.bottom) as usize + 1);
         if let Some(heights) = (USUAL_BYTES * page.heights.len() as u64).checked_div(page.bytes()) {
             self.page_heights = heights.clamp(1, PAGE_HEIGHTS as u64);
         }
@@ -127,7 +142,7 @@ impl<'a> Fetcher<'a> {
                 let usual_bottom = Height((top.0 + 1).saturating_sub(self.page_heights));
                 let bottom = usual_bottom.max(asked.map_or(self.bottom, |asked| asked + 1));
                 let request =
-                    Request { nonce: rand::random(), top, bottom, skip: 0, wanted: Wanted::Page };
+                    Request { nonce: rand::random(), top, bottom, skip: 0, wanted: self.wanted };
                 let peer = self.next_source();
                 self.errands.insert(place, Errand { peer, request, unread: VecDeque::new() });
                 self.replies.expect(&Vec::from_iter(self.errands.iter().map(|errand| errand.peer)));
@@ -148,7 +163,7 @@ impl<'a> Fetcher<'a> {
         peer
     }
 
-    fn read_first(&mut self, page: &mut Page) -> Result<Option<Failure>, Stopped> {
+    fn read_first(&mut self, page: &mut Page<impl Content>) -> Result<Option<Failure>, Stopped> {
         let Errand { peer, request, .. } = self.errands[0];
         let (started, mut bytes) = (Instant::now(), 0);
         let mut due = started + ASK_AGAIN_AFTER;

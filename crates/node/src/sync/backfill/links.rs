@@ -67,22 +67,40 @@ impl Links<'_> {
     fn ask_each(
         &self,
         peers: &[ValidatorId],
-        (bottom, top): (Height, Height),
+        heights: (Height, Height),
         wanted: Wanted,
     ) -> Result<Vec<Bytes>, Stopped> {
+        let mut answers = Vec::new();
+        self.ask_until(peers, heights, wanted, |answer| {
+            answers.push(answer);
+            None::<()>
+        })?;
+        Ok(answers)
+    }
+
+    /// Asks all of these peers, and returns the first thing that `accept` makes of an answer.
+    pub(super) fn ask_until<T>(
+        &self,
+        peers: &[ValidatorId],
+        (bottom, top): (Height, Height),
+        wanted: Wanted,
+        mut accept: impl FnMut(Bytes) -> Option<T>,
+    ) -> Result<Option<T>, Stopped> {
         let request = Request { nonce: rand::random(), top, bottom, skip: 0, wanted };
         self.replies.expect(peers);
         peers.iter().for_each(|&peer| (self.ask)(peer, request));
-        let (mut awaited, mut answers) = (BTreeSet::from_iter(peers), Vec::new());
-        let deadline = Instant::now() + PATIENCE;
+        let (mut awaited, deadline) = (BTreeSet::from_iter(peers), Instant::now() + PATIENCE);
         while !awaited.is_empty()
             && let Some((from, reply)) = self.replies.receive(deadline)?
         {
-            if reply.nonce == request.nonce && awaited.remove(&from) {
-                answers.push(reply.parts);
+            if reply.nonce == request.nonce
+                && awaited.remove(&from)
+                && let Some(accepted) = accept(reply.parts)
+            {
+                return Ok(Some(accepted));
             }
         }
-        Ok(answers)
+        Ok(None)
     }
 }
 

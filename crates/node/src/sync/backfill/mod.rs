@@ -8,12 +8,16 @@
 //!
 //! Damage makes gaps too, and `scrub` looks for it. Results whose blocks are held can be had without
 //! peers, by `recompute`, and so can heights whose blocks are `stranded`.
-//! `links` fetches the checkpoints that lead across what nobody holds.
+//! `links` fetches the checkpoints that lead across what nobody holds, and `recent` the results that verdicts need.
+//! Stranded blocks, and damaged ones that are still `unexecuted`, are got `by_id`.
 
+mod by_id;
 mod fetcher;
 pub(crate) mod filler;
 mod links;
 mod page;
+mod recent;
 pub(crate) mod recompute;
 pub(crate) mod scrub;
 mod stranded;
+mod unexecuted;

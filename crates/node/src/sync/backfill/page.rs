@@ -7,8 +7,8 @@
 //! Retired keys may have made them, so each must be on a statement that the digests show to be true.
 
 use tallyrun_protocol::{
-    Batch, BlockResults, CertifiedBlock, CommittedBlock, Digest, Epochs, StateCertificate, Tip,
-    ValidatorId,
+    Batch, Block, BlockResults, CertifiedBlock, Checkpoint, CommittedBlock, Digest, Epochs, Qc,
+    StateCertificate, Tip, ValidatorId,
 };
 use tallyrun_store::WholeHeight;
 
@@ -26,36 +26,34 @@ pub(crate) enum Falsehood {
     Results,
 }
 
-pub(crate) struct Page<'a> {
-    epochs: &'a Epochs,
-    /// The id of the checkpoint that is to come next.
-    expected: Digest,
-    /// Many blocks in a row can carry the same certificate.
-    verified: Option<StateCertificate>,
-    partial: Option<Partial>,
+pub(crate) struct Page<C: Content> {
+    content: C,
     /// How many it has taken.
     pub parts: u64,
+    /// Of the height that has not ended yet.
+    partial_bytes: u64,
     /// Verified, the highest first, each with the number of bytes in which it came.
-    pub heights: Vec<(WholeHeight, u64)>,
+    pub heights: Vec<(C::Height, u64)>,
 }
 
-struct Partial {
-    heading: Heading,
-    /// For each lane, the batch that is to come next, and the parent's tip, at which they end.
-    lanes: Vec<(Tip, Tip)>,
-    /// For each lane, the latest first.
-    batches: Vec<Vec<Batch>>,
-    results: BlockResults,
-    /// Results and notices cannot be checked until the height ends. The block's work bounds both, and so
-    /// what a source can make us hold meanwhile.
-    result_bytes_left: u64,
-    endings_left: u64,
-    bytes: u64,
+/// What a page holds of each height, and how that is verified.
+pub(crate) trait Content {
+    type Height;
+
+    /// Returns the height that this part completes.
+    fn take(&mut self, part: Part, bytes: u64) -> Result<Option<Self::Height>, Falsehood>;
 }
 
-impl<'a> Page<'a> {
+impl<'a> Page<Whole<'a>> {
+    /// `top` is the id of the first checkpoint.
     pub(crate) fn new(epochs: &'a Epochs, top: Digest) -> Self {
-        Self { epochs, parts: 0, expected: top, verified: None, partial: None, heights: Vec::new() }
+        Self::of(Whole { signatures: Signatures::new(epochs), expected: top, partial: None })
+    }
+}
+
+impl<C: Content> Page<C> {
+    pub(crate) fn of(content: C) -> Self {
+        Self { content, parts: 0, partial_bytes: 0, heights: Vec::new() }
     }
 
     /// Whether it holds as much as an honest peer would send.
@@ -72,58 +70,212 @@ impl<'a> Page<'a> {
         while !parts.is_empty() {
             let (part, rest) =
                 postcard::take_from_bytes(parts).map_err(|_| Falsehood::Undecodable)?;
-            self.take(part, (parts.len() - rest.len()) as u64)?;
+            let bytes = (parts.len() - rest.len()) as u64;
+            self.partial_bytes += bytes;
+            if let Some(height) = self.content.take(part, bytes)? {
+                self.heights.push((height, std::mem::take(&mut self.partial_bytes)));
+            }
             parts = rest;
             self.parts += 1;
         }
         Ok(())
     }
+}
 
-    fn take(&mut self, part: Part, bytes: u64) -> Result<(), Falsehood> {
+/// All that a validator keeps of a height.
+pub(crate) struct Whole<'a> {
+    signatures: Signatures<'a>,
+    /// The id of the checkpoint that is to come next.
+    expected: Digest,
+    partial: Option<(Heading, Batches, Outcomes)>,
+}
+
+impl Content for Whole<'_> {
+    type Height = WholeHeight;
+
+    fn take(&mut self, part: Part, bytes: u64) -> Result<Option<WholeHeight>, Falsehood> {
         match (part, &mut self.partial) {
-            (Part::Heading(heading), None) => self.partial = Some(self.begin(*heading)?),
-            (Part::Batch(batch), Some(partial)) => partial.add_batch(batch)?,
-            (Part::Result(result), Some(partial)) => {
-                partial.result_bytes_left =
-                    partial.result_bytes_left.checked_sub(bytes).ok_or(Falsehood::Results)?;
-                partial.results.envelopes.push(result);
-            }
-            (Part::Notice(notice), Some(partial)) => {
-                let endings = notice.items().max(1) as u64;
-                partial.endings_left =
-                    partial.endings_left.checked_sub(endings).ok_or(Falsehood::Results)?;
-                partial.results.notices.push(notice);
-            }
+            (Part::Heading(heading), None) => self.begin(*heading)?,
             (Part::End, partial) => {
-                let partial = partial.take().ok_or(Falsehood::OutOfOrder)?;
-                let bytes = partial.bytes + bytes;
-                let whole = partial.finish()?;
-                self.expected = whole.checkpoint.previous;
-                self.heights.push((whole, bytes));
+                let (heading, batches, outcomes) = partial.take().ok_or(Falsehood::OutOfOrder)?;
+                let Heading { checkpoint, block, qc, .. } = heading;
+                let committed = CommittedBlock { block, qc, batches: batches.finish()? };
+                let results = outcomes.finish(&checkpoint)?;
+                self.expected = checkpoint.previous;
+                return Ok(Some(WholeHeight { committed, checkpoint, results }));
             }
-            _ => return Err(Falsehood::OutOfOrder),
+            (Part::Batch(batch), Some((_, batches, _))) => batches.add(batch)?,
+            (part, Some((.., outcomes))) => outcomes.add(part, bytes)?,
+            (_, None) => return Err(Falsehood::OutOfOrder),
         }
-        if let Some(partial) = &mut self.partial {
-            partial.bytes += bytes;
-        }
-        Ok(())
+        Ok(None)
     }
+}
 
-    fn begin(&mut self, heading: Heading) -> Result<Partial, Falsehood> {
+impl Whole<'_> {
+    fn begin(&mut self, heading: Heading) -> Result<(), Falsehood> {
         let Heading { checkpoint, block, qc, parent } = &heading;
         if checkpoint.id() != self.expected {
             return Err(Falsehood::Checkpoint);
         }
-        if block.id() != checkpoint.block {
+        let has_its_parent =
+            parent.as_ref().map_or(block.height.0 == 1, |it| it.id() == block.parent);
+        if block.id() != checkpoint.block || !has_its_parent {
             return Err(Falsehood::Block);
         }
-        let ends = match parent {
-            None if block.height.0 == 1 => vec![Tip::START; block.cut.len()],
-            Some(parent) if parent.id() == block.parent => {
-                (0..block.cut.len() as u16).map(|lane| parent.tip(ValidatorId(lane))).collect()
+        self.signatures.check(block, qc.as_ref())?;
+        let work = block.work.saturating_sub(parent.as_ref().map_or(0, |parent| parent.work));
+        let batches = Batches::new(block, parent.as_ref());
+        self.partial = Some((heading, batches, Outcomes::new(work)));
+        Ok(())
+    }
+}
+
+/// A height's checkpoint and results.
+pub(crate) struct Results {
+    /// The id of the checkpoint that is to come next.
+    expected: Digest,
+    partial: Option<(Checkpoint, Outcomes)>,
+}
+
+impl Results {
+    pub(crate) fn new(top: Digest) -> Self {
+        Self { expected: top, partial: None }
+    }
+}
+
+impl Content for Results {
+    type Height = (Checkpoint, BlockResults);
+
+    fn take(&mut self, part: Part, bytes: u64) -> Result<Option<Self::Height>, Falsehood> {
+        match (part, &mut self.partial) {
+            (Part::Checkpoints(both), None) => {
+                let (checkpoint, previous) = *both;
+                let is_linked =
+                    previous.map_or(checkpoint.height.0 == 1, |it| it.id() == checkpoint.previous);
+                if checkpoint.id() != self.expected || !is_linked {
+                    return Err(Falsehood::Checkpoint);
+                }
+                let work = checkpoint.work.saturating_sub(previous.map_or(0, |it| it.work));
+                self.partial = Some((checkpoint, Outcomes::new(work)));
             }
-            _ => return Err(Falsehood::Block),
-        };
+            (Part::End, partial) => {
+                let (checkpoint, outcomes) = partial.take().ok_or(Falsehood::OutOfOrder)?;
+                let results = outcomes.finish(&checkpoint)?;
+                self.expected = checkpoint.previous;
+                return Ok(Some((checkpoint, results)));
+            }
+            (part, Some((_, outcomes))) => outcomes.add(part, bytes)?,
+            (_, None) => return Err(Falsehood::OutOfOrder),
+        }
+        Ok(None)
+    }
+}
+
+/// The batches of one block that is trusted, as is its parent.
+pub(crate) struct Batches {
+    block: Block,
+    /// For each lane, the batch that is to come next, and the parent's tip, at which they end.
+    lanes: Vec<(Tip, Tip)>,
+    /// For each lane, the latest first.
+    batches: Vec<Vec<Batch>>,
+}
+
+impl Batches {
+    pub(crate) fn new(block: &Block, parent: Option<&Block>) -> Self {
+        let ends = (0..).map(|lane| parent.map_or(Tip::START, |it| it.tip(ValidatorId(lane))));
+        Self {
+            block: block.clone(),
+            lanes: block.cut.iter().copied().zip(ends).collect(),
+            batches: vec![Vec::new(); block.cut.len()],
+        }
+    }
+
+    pub(crate) fn is_complete(&self) -> bool {
+        self.lanes.iter().all(|(next, end)| next == end)
+    }
+
+    fn add(&mut self, batch: Batch) -> Result<(), Falsehood> {
+        match self.lanes.get_mut(batch.lane.index()) {
+            Some((next, end)) if next != end && *next == batch.tip() => *next = batch.parent,
+            _ => return Err(Falsehood::Batches),
+        }
+        self.batches[batch.lane.index()].push(batch);
+        Ok(())
+    }
+
+    fn finish(&self) -> Result<Vec<Batch>, Falsehood> {
+        if !self.is_complete() {
+            return Err(Falsehood::Batches);
+        }
+        let lanes = self.block.lane_order().map(|lane| &self.batches[lane.index()]);
+        Ok(lanes.flat_map(|lane| lane.iter().rev().cloned()).collect())
+    }
+}
+
+impl Content for Batches {
+    type Height = Vec<Batch>;
+
+    fn take(&mut self, part: Part, _: u64) -> Result<Option<Vec<Batch>>, Falsehood> {
+        match part {
+            Part::Batch(batch) => self.add(batch).map(|()| None),
+            Part::End => self.finish().map(Some),
+            _ => Err(Falsehood::OutOfOrder),
+        }
+    }
+}
+
+/// Results and notices cannot be checked until their height ends. The block's work bounds both, and so
+/// what a source can make us hold meanwhile.
+struct Outcomes {
+    results: BlockResults,
+    result_bytes_left: u64,
+    endings_left: u64,
+}
+
+impl Outcomes {
+    fn new(work: u64) -> Self {
+        let endings_left = CertifiedBlock::max_notice_items(work);
+        Self { results: BlockResults::default(), result_bytes_left: work, endings_left }
+    }
+
+    fn add(&mut self, part: Part, bytes: u64) -> Result<(), Falsehood> {
+        match part {
+            Part::Result(result) => {
+                self.result_bytes_left =
+                    self.result_bytes_left.checked_sub(bytes).ok_or(Falsehood::Results)?;
+                self.results.envelopes.push(result);
+            }
+            Part::Notice(notice) => {
+                let endings = notice.items().max(1) as u64;
+                self.endings_left =
+                    self.endings_left.checked_sub(endings).ok_or(Falsehood::Results)?;
+                self.results.notices.push(notice);
+            }
+            _ => return Err(Falsehood::OutOfOrder),
+        }
+        Ok(())
+    }
+
+    fn finish(self, checkpoint: &Checkpoint) -> Result<BlockResults, Falsehood> {
+        let is_true = self.results.tree().root() == checkpoint.results_root;
+        is_true.then_some(self.results).ok_or(Falsehood::Results)
+    }
+}
+
+/// Verifies what a block's id does not cover.
+pub(crate) struct Signatures<'a> {
+    epochs: &'a Epochs,
+    /// Many blocks in a row can carry the same certificate.
+    verified: Option<StateCertificate>,
+}
+
+impl<'a> Signatures<'a> {
+    pub(crate) fn new(epochs: &'a Epochs) -> Self {
+        Self { epochs, verified: None }
+    }
+
+    pub(crate) fn check(&mut self, block: &Block, qc: Option<&Qc>) -> Result<(), Falsehood> {
         let committee = self.epochs.at(block.height);
         if let Some(qc) = qc
             && ((qc.view, qc.block) != (block.view, block.id())
@@ -139,41 +291,7 @@ impl<'a> Page<'a> {
             }
             self.verified = Some(certificate.clone());
         }
-        let work = block.work.saturating_sub(parent.as_ref().map_or(0, |parent| parent.work));
-        Ok(Partial {
-            lanes: block.cut.iter().copied().zip(ends).collect(),
-            batches: vec![Vec::new(); block.cut.len()],
-            results: BlockResults::default(),
-            result_bytes_left: work,
-            endings_left: CertifiedBlock::max_notice_items(work),
-            bytes: 0,
-            heading,
-        })
-    }
-}
-
-impl Partial {
-    fn add_batch(&mut self, batch: Batch) -> Result<(), Falsehood> {
-        match self.lanes.get_mut(batch.lane.index()) {
-            Some((next, end)) if next != end && *next == batch.tip() => *next = batch.parent,
-            _ => return Err(Falsehood::Batches),
-        }
-        self.batches[batch.lane.index()].push(batch);
         Ok(())
-    }
-
-    fn finish(mut self) -> Result<WholeHeight, Falsehood> {
-        let Heading { checkpoint, block, qc, .. } = self.heading;
-        if self.lanes.iter().any(|(next, end)| next != end) {
-            return Err(Falsehood::Batches);
-        }
-        if self.results.tree().root() != checkpoint.results_root {
-            return Err(Falsehood::Results);
-        }
-        let lanes = block.lane_order().map(|lane| std::mem::take(&mut self.batches[lane.index()]));
-        let batches = lanes.flat_map(|lane| lane.into_iter().rev()).collect();
-        let committed = CommittedBlock { block, qc, batches };
-        Ok(WholeHeight { committed, checkpoint, results: self.results })
     }
 }
 

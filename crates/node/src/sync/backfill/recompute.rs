@@ -28,6 +28,8 @@ pub(crate) struct Recompute {
     pub snapshot_store: Arc<SnapshotStore>,
     pub history: Reader,
     pub disk: Disk,
+    /// See [`Hooks`](crate::Hooks).
+    pub takes_state_for_large: bool,
 }
 
 /// One run through consecutive blocks.
@@ -50,12 +52,15 @@ impl Plan {
 }
 
 impl Recompute {
+    pub(super) fn is_state_small(&self) -> bool {
+        !self.takes_state_for_large && self.snapshot_store.base_bytes() <= SMALL_SNAPSHOT_BYTES
+    }
+
     /// For those of these heights that lack only their results, if any can be reached.
     pub(super) fn plan(&self, gaps: &Heights) -> Option<Plan> {
         let blocks = self.history.with_blocks();
         let lacking = gaps.without(&self.history.with_results());
-        let newest = self.snapshot_store.newest_below(Height(u64::MAX));
-        let is_state_small = newest.is_none_or(|file| file.bytes() <= SMALL_SNAPSHOT_BYTES);
+        let is_state_small = self.is_state_small();
         blocks.ranges().rev().find_map(|held| {
             let lacking = lacking.intersection(&Heights::from_iter([held.clone()]));
             let (snapshot, from) = lacking.ranges().find_map(|range| {

@@ -24,14 +24,14 @@ pub(crate) struct Scrub {
 impl Scrub {
     /// The gauge counts the heights that the pass has yet to read.
     pub(crate) fn new(history: Reader, gauge: Gauge) -> Self {
-        let unread = history.whole_heights();
+        let unread = history.with_results();
         gauge.set(unread.count() as i64);
         Self { history, unread, began: Instant::now(), gauge }
     }
 
     /// The latest heights come first, in the order in which gaps are filled.
     pub(super) fn step(&mut self) {
-        let (started, held) = (Instant::now(), self.history.whole_heights());
+        let (started, held) = (Instant::now(), self.history.with_results());
         if self.unread.count() == 0 && self.began.elapsed() >= PERIOD {
             (self.unread, self.began) = (held.clone(), started);
         }

@@ -1,36 +1,50 @@
-//! Filling the top of a gap from the blocks that a snapshot left stranded, when no peer has those heights.
+//! Filling the top of a gap that no peer has whole, from the blocks that snapshots left stranded on any disk.
 //!
 //! The block above the gap names the ones that committed, and the checkpoint above it confirms what
 //! executing them comes to.
 
-use std::time::Instant;
+use std::{ops::RangeInclusive, time::Instant};
 
 use anyhow::{Context, Result, ensure};
 use tallyrun_protocol::{BlockResults, CommittedBlock, Digest, Height};
-use tallyrun_store::WholeHeight;
+use tallyrun_store::{Heights, WholeHeight};
 
-use super::recompute::{Recompute, TURN};
-use crate::execution::serial;
+use super::{
+    by_id::ById,
+    recompute::{Recompute, TURN},
+};
+use crate::{execution::serial, sync::replies::Stopped};
+
+/// The blocks wait in memory for their results. What honest validators strand is far less.
+const MAX_WORK: u64 = 1 << 30;
+const MAX_BLOCKS: u64 = 16_384;
 
 impl Recompute {
-    /// The stranded blocks that are known to have committed, from the lowest up to `top`.
-    pub(super) fn stranded_up_to(&self, top: Height) -> Result<Vec<CommittedBlock>> {
-        let (mut stranded, mut chain) = (Vec::new(), Vec::new());
-        let whole = self.history.whole_heights();
-        let above = self.history.block(top + 1).ok().flatten();
-        let mut wanted = above.map(|(block, _)| block.parent);
-        for height in (1..=top.0).rev().map(Height) {
-            let is_wanted = |it: &CommittedBlock| Some(it.block.id()) == wanted;
-            // Each snapshot leaves a file of its own.
-            if !stranded.iter().any(is_wanted) {
-                stranded = self.disk.stranded_around(height)?;
-            }
-            let at = stranded.iter().position(is_wanted);
-            let Some(at) = at.filter(|_| !whole.contains(height)) else { break };
-            wanted = Some(stranded[at].block.parent);
-            chain.push(stranded.swap_remove(at));
+    /// The blocks that lead up to the top of the gap, from the state below it and the blocks that are held since.
+    /// There are none unless all are found.
+    pub(super) fn stranded_in(
+        &self,
+        gap: RangeInclusive<Height>,
+        blocks: &mut ById,
+    ) -> Result<Vec<CommittedBlock>, Stopped> {
+        let top = *gap.end();
+        let snapshot = self.snapshot_store.newest_below(top);
+        let from = snapshot.as_ref().map_or(Height(0), |it| it.checkpoint().height);
+        let sealed = snapshot.as_ref().and_then(|it| it.seal()).map(|seal| &seal.block);
+        let lacking = Heights::from_iter([from + 1..=top]).without(&self.history.with_blocks());
+        let first = lacking.ranges().next().map(|it| *it.start()).filter(|it| gap.contains(it));
+        let id = (self.history.block(top + 1).ok().flatten().map(|(above, _)| above.parent))
+            .or_else(|| Some(self.history.checkpoint(top).ok()??.block));
+        let first = first.filter(|&first| top.since(first) < MAX_BLOCKS);
+        let Some((first, id)) = first.zip(id) else { return Ok(Vec::new()) };
+        let (mut chain, mut work) = (Vec::new(), 0);
+        for header in blocks.headers((first, top), id, sealed)?.unwrap_or_default() {
+            let Some(whole) = blocks.whole(header)?.filter(|_| work <= MAX_WORK) else {
+                return Ok(Vec::new());
+            };
+            work += whole.batches.iter().map(|batch| batch.work()).sum::<u64>();
+            chain.push(whole);
         }
-        chain.reverse();
         Ok(chain)
     }
 
@@ -77,72 +91,4 @@ impl Recompute {
 }
 
 #[cfg(test)]
-mod tests {
-    use std::sync::Arc;
-
-    use tallyrun_consensus::Record;
-    use tallyrun_protocol::{
-        Block, BlockBody, Committee, Timestamp, ValidatorId, development, validity::genesis_block,
-    };
-    use tallyrun_state::State;
-    use tallyrun_store::{Config, Heights, Store};
-
-    use super::*;
-    use crate::snapshots::SnapshotStore;
-
-    /// Snapshots take a validator to height 4, and each strands some blocks. It has kept none of those
-    /// snapshots. Returns the heights whose blocks it can serve after it has tried to fill the gap.
-    fn served_after_stranding(files: &[&[usize]]) -> Heights {
-        let dir = tempfile::tempdir().unwrap();
-        let genesis = Arc::new(development::genesis(4, 0, Timestamp(0)));
-        let mut state = State::genesis(&genesis, None).unwrap();
-        let mut block = genesis_block(&genesis, &Committee::new(&genesis).unwrap());
-        let (mut chain, mut checkpoints) = (Vec::new(), Vec::new());
-        for height in (1..=5).map(Height) {
-            block =
-                Block::new(BlockBody { height, parent: block.id(), ..BlockBody::clone(&block) });
-            let committed = CommittedBlock { block: block.clone(), qc: None, batches: Vec::new() };
-            checkpoints.push(serial::execute(&mut state, &committed).1.checkpoint);
-            chain.push(committed);
-        }
-        let config = Config::new(genesis.network(), ValidatorId(0));
-        let mut store = Store::open(dir.path(), config).unwrap().0;
-        for heights in files {
-            let blocks = heights.iter().map(|height| chain[height - 1].clone());
-            store.append(&Record::Stranded(blocks.collect())).unwrap();
-        }
-        store.append(&Record::Restore(chain[3].block.clone())).unwrap();
-        store.append(&Record::Commit(chain[4].clone())).unwrap();
-        let recompute = Recompute {
-            genesis,
-            balances: None,
-            snapshot_store: Arc::new(SnapshotStore::new(dir.path())),
-            history: store.reader(),
-            disk: store.disk(),
-        };
-        let stranded = recompute.stranded_up_to(Height(4)).unwrap();
-        if let Err(error) = recompute.fill_in(stranded, checkpoints[3].id(), || true) {
-            assert!(error.to_string().contains("are not all held"), "{error:#}");
-        }
-        recompute.history.with_blocks()
-    }
-
-    #[test]
-    fn blocks_that_two_snapshots_in_a_row_stranded_are_filled_in_together() {
-        let served = served_after_stranding(&[&[1, 2], &[3, 4]]);
-        assert_eq!(served, Heights::from_iter([Height(1)..=Height(5)]));
-    }
-
-    #[test]
-    #[should_panic(expected = "known issue LI7")]
-    fn committed_stranded_blocks_are_served_though_no_state_below_them_is_left() {
-        assert!(served_after_stranding(&[&[3, 4]]).contains(Height(3)), "known issue LI7");
-    }
-
-    #[test]
-    #[should_panic(expected = "known issue LI8")]
-    fn of_validators_that_hold_a_gap_between_them_one_serves_its_top() {
-        let served = [[1, 3], [2, 4]].map(|heights| served_after_stranding(&[&heights]));
-        assert!(served.iter().any(|it| it.contains(Height(4))), "known issue LI8");
-    }
-}
+mod tests;

@@ -43,6 +43,8 @@ const ROUND: Duration = Duration::from_secs(1);
 const ROUNDS_FOR_A_BLOCK: u32 = 10;
 /// An empty disk builds the genesis if no peer has offered a snapshot in so many rounds.
 const ROUNDS_FOR_AN_OFFER: u32 = 3;
+/// Peers can prove a snapshot by the end of its epoch once they have executed that.
+const ROUNDS_FOR_A_RENEWAL: u32 = 5;
 const POLL: Duration = Duration::from_millis(20);
 /// More would fill no link, and each can make a download hold some megabytes.
 const MAX_SOURCES: usize = 24;
@@ -231,17 +233,42 @@ impl Transfer<'_> {
 
         self.report(Some(Search::Saving { height }));
         draft.finish(None)?;
-        // A node that comes back after long may have chosen this before it heard of the later epochs.
-        let epochs = self.shared.epochs.lock().clone();
-        anyhow::ensure!(choice.seal.is_genuine(&epochs), "its epoch has ended meanwhile");
+        let seal = self.renewed(choice.seal)?;
         // Execution will not come to it, and the proofs of earlier heights may lead through it.
         self.disk.fill_checkpoints(&[checkpoint])?;
-        self.shared.snapshot_store.add(path, choice.seal)?;
+        self.shared.snapshot_store.add(path, seal)?;
         let took_ms = started.elapsed().as_millis();
         tracing::info!(height = height.0, took_ms, "fetched a snapshot");
         self.shared.execution_queue.restore(height);
         self.report(None);
         Ok(())
+    }
+
+    /// The seal's epoch may have ended since it was chosen, or this node may only now have heard of that.
+    fn renewed(&self, seal: Seal) -> anyhow::Result<Seal> {
+        let is_genuine = |seal: &Seal| {
+            let epochs = self.shared.epochs.lock().clone();
+            seal.is_genuine(&epochs)
+        };
+        if is_genuine(&seal) {
+            return Ok(seal);
+        }
+        let request = PeerMessage::SnapshotRequest(Request::Renewal(seal.checkpoint().height));
+        for _ in 0..ROUNDS_FOR_A_RENEWAL {
+            self.shared.links.broadcast(request.frame(), Urgency::Prompt);
+            let (deadline, mut heard) = (Instant::now() + ROUND, BTreeSet::new());
+            while let Some((from, reply)) = self.replies.receive(deadline)? {
+                let Reply::Renewal(proof) = reply else { continue };
+                let renewed = Seal { proof: *proof, block: seal.block.clone() };
+                if heard.insert(from)
+                    && renewed.checkpoint() == seal.checkpoint()
+                    && is_genuine(&renewed)
+                {
+                    return Ok(renewed);
+                }
+            }
+        }
+        anyhow::bail!("its epoch has ended meanwhile, and no peer proves it by that end")
     }
 
     fn report(&self, search: Option<Search>) {

@@ -70,7 +70,7 @@ impl Truth {
                 height,
                 block: block.id(),
                 time: block.time,
-                work: 0,
+                work: block.work,
                 results_root: results.tree().root(),
                 state_root: Digest::ZERO,
                 previous: previous.map_or(Digest::ZERO, |previous| previous.id()),
@@ -100,7 +100,7 @@ impl Truth {
         parts
     }
 
-    fn page(&self) -> Page<'_> {
+    fn page(&self) -> Page<Whole<'_>> {
         Page::new(&self.epochs, self.heights[0].checkpoint.id())
     }
 }
@@ -131,7 +131,7 @@ fn encode(parts: &[Part]) -> Vec<u8> {
     parts.iter().fold(Vec::new(), codec::encode_into)
 }
 
-fn taken(page: Page) -> Vec<WholeHeight> {
+fn taken(page: Page<Whole>) -> Vec<WholeHeight> {
     page.heights.into_iter().map(|(whole, _)| whole).collect()
 }
 
@@ -269,4 +269,28 @@ fn no_false_checkpoint_or_foothold_is_taken() {
     assert_eq!(among(&peers).footholds(gap, &truth.epochs).ok().unwrap(), [proof(at(2))]);
     assert_eq!(among(&peers[1..]).checkpoints(gap, at(4).id()).ok().unwrap(), []);
     assert_eq!(among(&peers).checkpoints(gap, at(4).id()).ok().unwrap(), [at(4), at(3), at(2)]);
+}
+
+#[test]
+fn no_flipped_bit_gets_into_results_that_come_without_their_blocks() {
+    let truth =
+        Vec::from_iter(Truth::new().heights.into_iter().map(|it| (it.checkpoint, it.results)));
+    let mut parts = Vec::new();
+    for (nth, (checkpoint, results)) in truth.iter().cloned().enumerate() {
+        parts.push(Part::Checkpoints((checkpoint, truth.get(nth + 1).map(|it| it.0)).into()));
+        parts.extend(results.envelopes.into_iter().map(Part::Result));
+        parts.extend(results.notices.into_iter().map(Part::Notice).chain([Part::End]));
+    }
+    let take = |bytes: &[u8]| {
+        let mut page = Page::of(Results::new(truth[0].0.id()));
+        page.receive(bytes).ok();
+        Vec::from_iter(page.heights.into_iter().map(|(height, _)| height))
+    };
+    let bytes = encode(&parts);
+    assert_eq!(take(&bytes), truth);
+    for at in 0..bytes.len() {
+        let mut flipped = bytes.clone();
+        flipped[at] ^= 1;
+        assert!(truth.starts_with(&take(&flipped)));
+    }
 }
