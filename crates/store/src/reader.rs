@@ -6,7 +6,7 @@
 use std::{ops::RangeInclusive, path::Path, sync::Arc};
 
 use quick_cache::sync::Cache;
-use tallyrun_consensus::{Archive, Evidence};
+use tallyrun_consensus::{Archive, Evidence, Recovered};
 use tallyrun_protocol::{
     Batch, Block, BlockResults, Checkpoint, CheckpointProof, CommittedBlock, Digest,
     EnvelopeResult, EpochChange, Height, Qc, StateCertificate, Timestamp, ValidatorId, skip_list,
@@ -86,9 +86,14 @@ impl Reader {
 
     /// The proofs of the epochs that such a folder holds, in order.
     pub fn inspect_epochs(dir: &Path, network: Digest) -> Result<Vec<Arc<EpochChange>>> {
+        Ok(Self::inspect_tip(dir, network)?.epochs)
+    }
+
+    /// What consensus would start from in such a folder.
+    pub fn inspect_tip(dir: &Path, network: Digest) -> Result<Recovered> {
         folder::inspect(dir, network)?;
         let (chain, recovered) = Chain::inspect(&dir.join(layout::CHAIN))?;
-        chain.lost_proof.map_or(Ok(recovered.epochs), Err)
+        chain.lost_proof.map_or(Ok(recovered), Err)
     }
 
     /// The heights, up to the last committed, that are all held with their batches. It is empty,

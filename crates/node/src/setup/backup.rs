@@ -1,0 +1,57 @@
+//! Whether a network that has lost all its other disks could go on from a copy of a data folder.
+//!
+//! A folder can prove more of the chain than it holds: its highest QC is stored before the blocks below it come,
+//! and those before their batches. No validator gives up such a proof, so all would wait for what no disk has.
+
+use std::{collections::HashMap, iter::successors, path::Path};
+
+use anyhow::{Result, ensure};
+use tallyrun_consensus::Recovered;
+use tallyrun_protocol::{Block, Committee, Epochs, Height, validity::genesis_block};
+use tallyrun_store::Reader;
+
+use crate::setup::{config::Config, genesis_file, identity, key_epochs::KeyEpochs};
+
+/// Returns the last height that has committed in `folder`, which is a copy of the config's data folder or that itself.
+pub fn check_backup(config: &Config, folder: &Path) -> Result<Height> {
+    let genesis = genesis_file::read(&config.genesis)?;
+    let committee = Committee::new(&genesis)?;
+    let disk = Reader::inspect_tip(folder, genesis.network())?;
+    let root = disk.root.clone().unwrap_or_else(|| genesis_block(&genesis, &committee));
+    let mut epochs = Epochs::new(committee.into());
+    identity::extend(&mut epochs, disk.epochs.clone())?;
+    KeyEpochs::new(config, genesis.network()).read(&mut epochs)?;
+
+    let (folder, height) = (folder.display(), root.height);
+    let end = epochs.latest_checkpoint().map_or(Height(0), |end| end.height);
+    ensure!(
+        height >= end,
+        "no network can go on from {folder} alone: it ends at height {height}, and an epoch has \
+         ended at height {end}; copy the data folder again"
+    );
+    ensure!(
+        reaches_its_qc(&disk, &root),
+        "no network can go on from {folder} alone: it proves blocks after height {height} that it \
+         does not hold; copy the data folder again once its validator has caught up"
+    );
+    Ok(height)
+}
+
+fn reaches_its_qc(disk: &Recovered, root: &Block) -> bool {
+    let Some(safety) = &disk.safety else { return true };
+    let qc = safety.certificates.qc.as_ref();
+    let Some(qc) = qc.filter(|qc| (safety.epoch, qc.view) > (root.epoch, root.view)) else {
+        return true;
+    };
+    let blocks: HashMap<_, _> = disk.blocks.iter().map(|block| (block.id(), block)).collect();
+    let parents: HashMap<_, _> =
+        disk.batches.iter().map(|batch| (batch.id(), batch.parent)).collect();
+    let Some(&top) = blocks.get(&qc.block) else { return false };
+    let has_lane = |lane| {
+        successors(Some(top.tip(lane)), |tip| parents.get(&tip.batch).copied())
+            .any(|tip| tip == root.tip(lane))
+    };
+    successors(Some(top), |block| blocks.get(&block.parent).copied())
+        .any(|block| block.parent == root.id())
+        && top.lane_order().all(has_lane)
+}

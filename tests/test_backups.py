@@ -1,0 +1,89 @@
+"""A copy of a data folder passes `audit --backup` only if a network could go on from it."""
+
+import shutil
+import subprocess
+
+import pytest
+
+from desk import Desk
+from devnet import Devnet, eventually
+
+END_THE_EPOCH = (
+    "govern set-parameters --max-skew-ms 750 --max-block-work 8388608"
+    " --max-lane-work 16777216 --max-uncertified-work 67108864"
+)
+
+
+@pytest.fixture
+def desk(tmp_path):
+    with Devnet(tmp_path, "--accounts", "1000", "--delays", "continents-half") as network:
+        yield Desk(network, None)
+
+
+def copy(desk, validator):
+    home = desk.network.folder / f"validator-{validator}"
+    desk.network.kill(validator)
+    shutil.rmtree(home / "copy", ignore_errors=True)
+    shutil.copytree(home / "data", home / "copy")
+
+
+def objection(desk, validator):
+    home = f"validator-{validator}"
+    words = f"audit --config {home}/config.toml --backup {home}/copy"
+    check = desk.start(words, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE)
+    _, notes = check.communicate()
+    assert check.returncode == bool(notes)
+    return notes
+
+
+def back_up(desk, validator):
+    def attempt():
+        copy(desk, validator)
+        desk.network.start(validator)
+        desk.network.wait_until_healthy(validator)
+        return not objection(desk, validator)
+
+    eventually(attempt)
+
+
+def status(desk, validator):
+    return desk.network.get(validator, "/v1/status")
+
+
+def test_the_folder_of_a_validator_that_is_catching_up_is_no_backup(desk):
+    desk.network.kill(3)
+
+    def objection_amid_catching_up():
+        desk.run(f"transfer 1 USD --from 0 --to 1 {desk.key(0)}")
+        view = status(desk, 0)["view"]
+        desk.network.start(3)
+        eventually(lambda: status(desk, 3)["view"] >= view)
+        copy(desk, 3)
+        return objection(desk, 3)
+
+    assert "that it does not hold" in eventually(objection_amid_catching_up)
+
+
+def test_copies_from_before_an_epochs_end_are_refused_and_all_go_on_from_later_ones(desk):
+    network = desk.network
+    back_up(desk, 0)
+    desk.run(END_THE_EPOCH)
+    eventually(lambda: all(status(desk, it)["epoch"] == 1 for it in range(4)))
+    assert "an epoch has ended" in objection(desk, 0)
+
+    paid = desk.json(f"transfer 1 USD --from 0 --to 1 {desk.key(0)}")
+    # One new copy is enough, but a quorum needs data.
+    for validator in 1, 2:
+        back_up(desk, validator)
+    for validator in range(4):
+        network.kill(validator)
+    for validator in 0, 1, 2:
+        home = network.folder / f"validator-{validator}"
+        shutil.rmtree(home / "data")
+        shutil.copytree(home / "copy", home / "data")
+        network.start(validator)
+    for validator in 2, 1:
+        desk.run(f"confirm --config validator-{validator}/config.toml")
+    for validator in 0, 1, 2:
+        network.wait_until_healthy(validator)
+    assert desk.json(f"result {paid['id']} --validator 0")["height"] == paid["height"]
