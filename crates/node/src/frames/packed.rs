@@ -9,7 +9,7 @@ use std::cell::RefCell;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyrun_consensus::Message;
-use zstd_safe::{CCtx, CParameter, DCtx};
+use zstd_safe::{CCtx, CParameter, DCtx, ResetDirective};
 
 /// A shorter frame would save a packet at most.
 const SHORTEST_BYTES: usize = 4 << 10;
@@ -38,6 +38,8 @@ impl Packed {
             return None;
         }
         COMPRESSOR.with_borrow_mut(|compressor| {
+            // The last frame may have been given up half way, for want of room.
+            compressor.reset(ResetDirective::SessionOnly).ok()?;
             compressor.set_parameter(CParameter::CompressionLevel(1)).ok()?;
             compressor.set_parameter(CParameter::ContentSizeFlag(false)).ok()?;
             let mut packed = vec![0; frame.len() * 3 / 4];
@@ -120,6 +122,13 @@ mod tests {
         assert!(
             Packed::of(&Vec::from_iter((0..PIECE_BYTES).map(|_| rand::random())), 99).is_none()
         );
+    }
+
+    #[test]
+    fn a_frame_that_does_not_shrink_keeps_no_later_one_from_being_packed() {
+        let noise = Vec::from_iter((0..PIECE_BYTES).map(|_| rand::random()));
+        assert!(Packed::of(&noise, 99).is_none());
+        assert_eq!(Packed::of(&ids(PIECE_BYTES), 99).unwrap().unpack(), Some(ids(PIECE_BYTES)));
     }
 
     #[test]
