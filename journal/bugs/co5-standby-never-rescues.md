@@ -1,15 +1,13 @@
-# CO5: A standby that has crossed an epoch's end can stop rescuing
+# CO5: a standby that had crossed an epoch's end stopped rescuing
 
-State: open
+State: fixed
 
-**Who found it.** The tester of the core. No fix has been tried; what follows is that report.
+**Who found it.** The tester of the core.
 
-- **Class.** Other broken promise.
-- **Promise.** A standby admits an envelope when that is overdue (architecture.md:275). N67 rests on it.
-- **Trigger.** A validator is cut off with 20 unordered batches. An epoch ends, its peers prune, and it catches up by a snapshot.
-- **Seen.** From 8 s after it is healthy again, three holds in a row each end with `hold_ended` after 5 s, while validator 0 rescues at once: 2 of 2 runs.
-- **Control.** The same without the change of epoch rescues: 1 of 1.
-- **Cause.** `Table::reach` (`node/src/admission/holds.rs:202`) clears `sealed` only at a closing block, which a snapshot skips. The new epoch seals those envelopes into one batch. The other 19 sequences stay as `own_left_out` (lines 224, 243), so nothing is overtaken until the own lane has passed them. For an idle lane that is never.
-- **Fix.** Clear whenever the block's epoch differs from the last. `scanned` and `unproposed` go stale in the same way. `sealed` should also drop later sequences when a batch replaces an earlier one, as after `switch_to`.
+**How it showed.** After it had caught up by a snapshot, each hold ended with `hold_ended`, 2 runs of 2.
 
-**Test.** [`co5_standby_never_rescues.py`](../../tests/known-bugs/co5_standby_never_rescues.py), which is expected to fail.
+**Cause.** Its list of own unordered batches was cleared only at a closing block, which the snapshot skipped. Nothing counts as overdue while an older own batch waits.
+
+**Fix.** Any record of a later epoch clears the lists, and a batch that replaces another drops those after it.
+
+**Test.** `own_batches_of_an_epoch_whose_end_a_snapshot_has_skipped_postpone_nothing`, and the test after it.
