@@ -108,11 +108,15 @@ impl Clock {
         {
             self.offset = before;
         }
-        // A time by which we would refuse the chain's own blocks is not worth keeping.
-        let chain_is_with_us = self.chain.is_some_and(|chain| {
-            chain.abs_diff(self.offset) < chain.abs_diff(system)
-                && chain <= self.offset.saturating_add_unsigned(max_skew_ms)
-        });
+        // A time by which we would refuse the chain's own blocks is not worth keeping. But a faulty leader can
+        // get a QC for a block that is this far ahead of a sound clock, so then we move no further than we must.
+        let reach = self.offset.saturating_add_unsigned(2 * max_skew_ms + SMALL_JUMP_MS);
+        let near_chain = self.chain.filter(|&chain| chain <= reach);
+        let chain_is_with_us =
+            near_chain.is_some_and(|chain| chain.abs_diff(self.offset) < chain.abs_diff(system));
+        if let Some(chain) = near_chain.filter(|_| chain_is_with_us) {
+            self.offset = self.offset.max(chain.saturating_sub_unsigned(max_skew_ms).min(system));
+        }
         let patience_ms = patience_ms(system.abs_diff(self.offset));
         let has_lasted = self.jump.is_some_and(|(since_ms, _)| now.ms > since_ms + patience_ms);
         let has_jumped_ahead = system > self.offset.saturating_add_unsigned(max_skew_ms);
@@ -174,6 +178,16 @@ mod tests {
             clock.correct(&mut Now { ms, wall: at(RIGHT).wall + 30_000 + ms }, SKEW_MS);
             assert_eq!(clock.doubt_ms(), doubt_ms);
         }
+    }
+
+    #[test]
+    fn a_block_that_is_a_little_ahead_is_evidence_for_no_more_than_that() {
+        let (mut clock, wild) = (Clock::default(), RIGHT + 3_000_000);
+        believed(&mut clock, RIGHT);
+        clock.saw_qc(at(RIGHT + 1_100).wall, 0);
+        let mut now = at(wild);
+        clock.correct(&mut now, SKEW_MS);
+        assert_eq!(now.wall, at(RIGHT + 100).wall);
     }
 
     #[test]
