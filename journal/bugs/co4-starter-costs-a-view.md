@@ -1,15 +1,13 @@
-# CO4: A validator that starts an epoch behind costs a view
+# CO4: a validator that started an epoch behind cost a view
 
-State: open
+State: fixed
 
-**Who found it.** The tester of the core. No fix has been tried; what follows is that report.
+**Who found it.** The tester of the core.
 
-- **Class.** Other broken promise (time; small).
-- **Promise.** "A leader that is down or starting costs no view" (CHANGELOG.md:71, N17).
-- **Trigger.** One of four is down for 20 s, and one epoch ends meanwhile.
-- **Seen.** A view of the others fails while it catches up: 3 of 3 runs.
-- **Control.** Without the change of epoch none fails: 2 of 2.
-- **Cause.** One that is one epoch behind counts as attending (`consensus/src/steps/mod.rs:435`). But the beats by which it declines are dropped, being of another epoch (`replica.rs:267`). So it gets no deputy.
-- **Fix.** Take a declining beat from an earlier epoch as "away".
+**How it showed.** A view of the others failed while it caught up, 3 runs of 3.
 
-**Test.** [`co4_starter_costs_a_view.py`](../../tests/known-bugs/co4_starter_costs_a_view.py), which is expected to fail.
+**Cause.** One that is an epoch behind counted as attending, but the beats by which it declines were dropped, being of another epoch.
+
+**Fix.** While its beats decline, nothing that it sends from an earlier epoch counts as attending.
+
+**Test.** `a_leader_that_is_an_epoch_behind_keeps_its_turn_unless_it_is_starting`.

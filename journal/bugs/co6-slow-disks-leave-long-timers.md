@@ -1,15 +1,15 @@
-# CO6: After a spell of slow disks, one failed view can take 17 s
+# CO6: after a spell of slow disks, one failed view took 17 s
 
-State: open
+State: fixed
 
-**Who found it.** The tester of the core. No fix has been tried; what follows is that report.
+**Who found it.** The tester of the core.
 
-- **Class.** Other broken promise (time). It is worse than CO3 to CO5.
-- **Promise.** B4 and P4: new transactions commit within 5 s of A5 holding again, by "timers that an outage does not lengthen". N17.
-- **Trigger.** For 39 s each sync takes 10 s on all four disks. Just as that ends, the next leader is killed.
-- **Seen.** Counted from when the last slow sync had returned, the next commit took 17.1 to 17.5 s: 4 of 5 runs. The cores were 93% idle. After a spell of 29 s it took 10.3 s (1 run). It did not show after 19 s, or with another victim (6 runs).
-- **Control.** The kill alone: 0.2 and 0.6 s. The slow disks alone (`--no-kill`): 0.1 and 0.3 s.
-- **Cause.** Δ includes the quicker of the last two syncs, however old they are (`consensus/src/liveness/delay.rs:46,63`). Only a new sync lowers it. Those who wait for a dead leader make none, and they refuse the envelopes that would cause one with `no_quorum`. So the leader counts as quiet only after 1.25Δ, up to 19 s (`pacemaker.rs:266`).
-- **Fix.** Let those measurements expire, or ask for a sync every `resend_ms` while they raise Δ. The same Δ sets the limit on a view, which would be 82 s for a leader that is heard but whose view fails.
+**How it showed.** Each sync took 10 s for 39 s. As that ended, the next leader was killed. The next commit took 17 s, 4 runs of 5.
 
-**Test.** [`co6_slow_disks_leave_long_timers.py`](../../tests/known-bugs/co6_slow_disks_leave_long_timers.py), which is expected to fail.
+**Cause.** Δ includes the quicker of the last two syncs, and those who wait for a leader make no new one.
+
+**Fix.** While its syncs alone exceed the setting, a validator writes and syncs after each 2 s without one. The same case took 0.2, 1.3 and 1.9 s. To let the measurement merely expire would shorten Δ on disks that are still slow, and fail every view there.
+
+**Cost.** On a disk that stays slow, a vote can wait behind one more sync.
+
+**Test.** `slow_syncs_stop_counting_soon_after_the_disk_is_quick_again`.

@@ -13,6 +13,7 @@ use tallyrun_protocol::{Digest, Height, Qc, ValidatorId, View};
 use super::walk::Walk;
 use crate::{
     Message,
+    liveness::wait::Wait,
     query::{BLOCKS_WANTED, LAST_BLOCK_ONLY},
     safety::{block_tree::BlockTree, rules::QcCertified, vouched::Vouched},
 };
@@ -40,7 +41,7 @@ pub(crate) enum Progress {
 #[derive(Default)]
 pub(crate) struct BlockFetch {
     /// When this round ends, unless a page comes.
-    due_ms: u64,
+    round: Wait,
     source: Option<ValidatorId>,
     /// The pages that are on their way, in order, by the height after which each begins.
     open: VecDeque<Height>,
@@ -68,11 +69,11 @@ impl BlockFetch {
         Self { walk: Walk::down_from(top), ..Self::default() }
     }
 
-    pub(crate) fn due_ms(&self) -> u64 {
-        self.due_ms
+    pub(crate) fn round(&self) -> Wait {
+        self.round
     }
 
-    /// What to ask for now, so that `window` pages are on their way, which have `patience_ms` to come.
+    /// What to ask for now, so that `window` pages are on their way, which have a round trip to come.
     /// `goal` is our highest QC, unless its epoch has ended.
     pub(crate) fn requests(
         &mut self,
@@ -80,9 +81,9 @@ impl BlockFetch {
         goal: Option<&Qc>,
         window: usize,
         now_ms: u64,
-        patience_ms: u64,
+        delay_ms: u64,
     ) -> Option<Requests> {
-        if now_ms >= self.due_ms {
+        if now_ms >= self.round.end_ms(delay_ms) {
             self.open.clear();
             self.source = None;
         } else if self.source.is_none() || self.open.len() >= window {
@@ -101,7 +102,7 @@ impl BlockFetch {
             return None;
         }
         if self.open.is_empty() {
-            self.due_ms = now_ms + patience_ms;
+            self.round = Wait::round_trip(now_ms, delay_ms);
         }
         self.open.extend(pages.iter().map(|&(after, _)| after));
         self.barren_rounds = barren_rounds.saturating_add(self.source.is_none().into());
@@ -144,18 +145,18 @@ impl BlockFetch {
             let answered = self.open.iter().position(|&after| after + 1 == first);
             self.open.drain(..answered.map_or(0, |place| place + 1));
         } else if self.source.is_none_or(|source| source == from) {
-            self.due_ms = 0;
+            self.round = Wait::default();
         }
     }
 
-    pub(crate) fn wait_until(&mut self, due_ms: u64) {
-        self.due_ms = due_ms;
+    pub(crate) fn end_round_after(&mut self, wait: Wait) {
+        self.round = wait;
     }
 
     /// A liar can bring about a walk in this way, which at worst fetches each block twice.
     pub(crate) fn saw_bare_page(&mut self) {
         if !std::mem::replace(&mut self.saw_bare_page, true) && self.source.is_none() {
-            self.due_ms = 0;
+            self.round = Wait::default();
         }
     }
 

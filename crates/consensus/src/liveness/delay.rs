@@ -9,6 +9,8 @@ use crate::SyncId;
 const FREE_FAILURES: u64 = 3;
 /// No route on Earth is nearly this slow, and after a longer Δ a network would seem dead for minutes.
 const MAX_DELAY_MS: u64 = 15_000;
+/// Syncs that lengthen Δ are timed again after this long. Much sooner, and votes would often wait behind that.
+const SYNC_COUNTS_MS: u64 = 2_000;
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Delay {
@@ -17,6 +19,8 @@ pub(crate) struct Delay {
     round_trip_ms: u64,
     /// How long our last syncs took. The quicker counts, since one alone may have spanned a pause.
     syncs_ms: [u64; 2],
+    /// When the last of them ended.
+    synced_ms: u64,
     /// The sync that is being timed, and when we asked for it.
     syncing: Option<(SyncId, u64)>,
     /// Views since the last commit that timed out although proposals were coming, which suggests
@@ -43,8 +47,7 @@ impl Delay {
     /// One way may well take a little more than half of the round trip.
     fn measured_ms(&self) -> u64 {
         let one_way_ms = self.round_trip_ms.saturating_mul(11) / 20;
-        let sync_ms = self.syncs_ms[0].min(self.syncs_ms[1]);
-        (one_way_ms + sync_ms).max(self.configured_ms).min(MAX_DELAY_MS)
+        (one_way_ms + self.sync_ms()).max(self.configured_ms).min(MAX_DELAY_MS)
     }
 
     /// Whether the setting seems to be too short, so that a closer look at the round trips is worth its messages.
@@ -63,7 +66,18 @@ impl Delay {
     pub(crate) fn saw_sync(&mut self, synced: SyncId, now_ms: u64) {
         if let Some((_, asked_ms)) = self.syncing.take_if(|(id, _)| *id <= synced) {
             self.syncs_ms = [self.syncs_ms[1], now_ms - asked_ms];
+            self.synced_ms = now_ms;
         }
+    }
+
+    /// When to sync only to see whether the disk is still slow, if its syncs alone exceed the setting.
+    pub(crate) fn sync_again_ms(&self) -> Option<u64> {
+        let is_slow = self.sync_ms() > self.configured_ms && self.syncing.is_none();
+        is_slow.then_some(self.synced_ms + SYNC_COUNTS_MS)
+    }
+
+    fn sync_ms(&self) -> u64 {
+        self.syncs_ms[0].min(self.syncs_ms[1])
     }
 
     pub(crate) fn saw_fruitless_view(&mut self) {

@@ -5,3 +5,4 @@ pub(crate) mod clock;
 pub(crate) mod delay;
 pub(crate) mod pacemaker;
 pub(crate) mod peers;
+pub(crate) mod wait;

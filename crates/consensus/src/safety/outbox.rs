@@ -15,6 +15,8 @@ pub(crate) struct Outbox {
     actions: Vec<Action>,
     held: VecDeque<(SyncId, Message)>,
     requested: SyncId,
+    /// Whether to sync although no message waits for that.
+    wants_sync: bool,
     /// The earliest time for which anything is waiting.
     alarm_ms: u64,
 }
@@ -27,6 +29,7 @@ impl Outbox {
             actions: Vec::new(),
             held: VecDeque::new(),
             requested: SyncId(0),
+            wants_sync: false,
             alarm_ms: 0,
         }
     }
@@ -121,10 +124,15 @@ impl Outbox {
         self.alarm_ms = at_ms;
     }
 
+    pub(crate) fn sync(&mut self) {
+        self.wants_sync = true;
+    }
+
     pub(crate) fn take(&mut self) -> Vec<Action> {
-        if let Some(&(id, _)) = self.held.back().filter(|(id, _)| *id > self.requested) {
-            self.requested = id;
-            self.push(Action::Sync(id));
+        let is_awaited = self.held.back().is_some_and(|(id, _)| *id > self.requested);
+        if std::mem::take(&mut self.wants_sync) || is_awaited {
+            self.requested.0 += 1;
+            self.push(Action::Sync(self.requested));
         }
         std::mem::take(&mut self.actions)
     }

@@ -65,6 +65,14 @@ impl Rules {
         &self.safety
     }
 
+    /// What is left without the certificates and views of other chains. That breaks rule 1, and is only for one who
+    /// has proof that the epoch has forked.
+    pub(crate) fn safety_within(&self, chain: &BlockTree) -> Safety {
+        let qc = chain.nodes().filter_map(|node| node.qc()).max_by_key(|qc| qc.view).cloned();
+        let closed = chain.nodes().map(|node| node.block.view).max().unwrap_or_default();
+        Safety { epoch: self.safety.epoch, certificates: Certificates { qc, tc: None }, closed }
+    }
+
     pub fn certificates(&self) -> &Certificates {
         &self.safety.certificates
     }

@@ -9,6 +9,7 @@ use tallyrun_protocol::{Batch, Block, CommittedBlock, Height, validity};
 use super::Consensus;
 use crate::{
     Record, Vouched, Way,
+    liveness::wait::Wait,
     mempool::assembly::Assembly,
     safety::block_tree::{Node, Payload},
 };
@@ -27,7 +28,7 @@ impl Consensus {
         if block.height > self.chain.root().height {
             self.skip_to(&block).for_each(|record| self.outbox.append(record));
             self.fetch.walk.skip_below(block.height);
-            self.fetch.wait_until(0);
+            self.fetch.end_round_after(Wait::default());
             self.chain.restore(block, self.now.ms);
             self.root_moved();
             self.chain_grew();

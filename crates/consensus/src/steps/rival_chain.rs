@@ -3,7 +3,7 @@
 use tallyrun_protocol::{Block, Qc};
 
 use super::Consensus;
-use crate::{Misbehaviour, Notice};
+use crate::{Misbehaviour, Notice, Record};
 
 impl Consensus {
     /// Each of `blocks` is the parent of the next. A QC alone would prove nothing, since its block can be abandoned.
@@ -29,6 +29,19 @@ impl Consensus {
             return Ok(());
         }
         self.notify(Notice::RivalChain { epoch: self.epoch(), height, block });
+        if !std::mem::replace(&mut self.has_rival, true) {
+            self.disown_rival_chain();
+        }
         Ok(())
+    }
+
+    /// The operators may choose our chain, and then no disk must name a block of the other. This core signs
+    /// nothing more, so only a later start goes by the record.
+    fn disown_rival_chain(&mut self) {
+        // Before it has joined it has stored no peer's certificate, and its disk may be a lost one.
+        if self.startup.forgotten().is_some() {
+            self.outbox.append(Record::Safety(self.rules.safety_within(&self.chain)));
+            self.outbox.sync();
+        }
     }
 }

@@ -1,4 +1,4 @@
-//! Measuring the round trips that Δ follows.
+//! Measuring the round trips and the syncs that Δ follows.
 //!
 //! The links time their packets, which costs nothing but leaves out every wait for a busy thread. So while
 //! Δ is in question we also time probes, which take the way that votes do.
@@ -6,7 +6,7 @@
 use tallyrun_protocol::{Urgency, ValidatorId};
 
 use super::Consensus;
-use crate::Message;
+use crate::{Message, Record};
 
 /// Probes are this many of the configured Δ apart, which is about the limit on a view.
 const PROBE_DELAYS: u64 = 5;
@@ -34,6 +34,19 @@ impl Consensus {
                 Some((self.soundings.map_or(now_ms, |(first_ms, _)| first_ms), now_ms));
             let probe = Message::Probe { nonce: now_ms };
             self.outbox.send(self.committee.validators(), Urgency::Urgent, probe);
+        }
+    }
+
+    /// Whoever waits for a leader signs nothing, and so would never learn that its disk is quick again.
+    pub(super) fn sound_disk(&mut self) {
+        // Until rule 6 lets us vote, this record could make a lost disk pass for a sound one.
+        if let Some(at_ms) = self.pacemaker.delay.sync_again_ms()
+            && self.is_voting()
+            && self.is_due(at_ms)
+        {
+            // A sync with nothing to write would be quick on any disk.
+            self.outbox.append(Record::Safety(self.rules.safety().clone()));
+            self.outbox.sync();
         }
     }
 

@@ -78,7 +78,8 @@ impl Consensus {
         }
         let Payload::Partial(assembly) = &node.payload else { return None };
         let has_failed = assembly.sources.iter().all(|&id| self.peers[id].has_failed(now_ms));
-        (has_failed && assembly.ask_ms <= now_ms).then(|| assembly.missing().collect())
+        (has_failed && assembly.ask_after.end_ms(self.pacemaker.delay_ms()) <= now_ms)
+            .then(|| assembly.missing().collect())
     }
 
     fn ask_for_stretch(&mut self, Stretch { blocks, ranges, .. }: Stretch) {
@@ -89,11 +90,11 @@ impl Consensus {
             self.committee.is_validator(id) || peer.epoch > self.committee.epoch()
         };
         let sources = self.peers.sources(1, has_them, self.now.ms);
-        let ask_ms = self.ask_again_ms(2);
+        let again = self.ask_again(2);
         for block in blocks {
             if let Some(Payload::Partial(it)) = self.chain.get_mut(block).map(|it| &mut it.payload)
             {
-                (it.asked, it.ask_ms, it.sources) = (1, ask_ms, sources.clone());
+                (it.asked, it.ask_after, it.sources) = (1, again, sources.clone());
             }
         }
         let request = Message::FetchBatches(ranges.into_values().collect());

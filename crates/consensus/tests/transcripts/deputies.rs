@@ -3,7 +3,10 @@
 use tallyrun_consensus::{Event, Message, TimeoutReason};
 use tallyrun_protocol::{Block, Tip, ValidatorId, View, leader_election};
 
-use crate::stage::{DELAY_MS, NOTHING, PAUSE_MS, SUBJECT, Stage, altered};
+use crate::{
+    retired::Node,
+    stage::{DELAY_MS, NOTHING, PAUSE_MS, SUBJECT, Stage, altered},
+};
 
 const BEAT_MS: u64 = DELAY_MS / 2;
 const QUIET_MS: u64 = DELAY_MS * 7 / 4;
@@ -308,4 +311,28 @@ fn a_block_of_another_election_is_taken_on_its_qc_and_can_be_built_on() {
     s.propose(&b11);
     assert_eq!(s.transcript(), ["commit 9", "vote 11"]);
     assert_eq!((b11.schedule.passed_over, &b11.schedule.absences[..]), (0, &[0; 10][..]));
+}
+
+#[test]
+fn a_leader_that_is_an_epoch_behind_keeps_its_turn_unless_it_is_starting() {
+    let mut node = Node::new(3);
+    node.learn_the_end(|_| {});
+    node.supply(usize::MAX);
+    let mut leaders_after = |beats: &dyn Fn(u16) -> (u64, Message)| {
+        for _ in 0..=QUIET_MS / BEAT_MS + 1 {
+            node.wait(BEAT_MS);
+            for from in 1..4 {
+                let (epoch, beat) = beats(from);
+                node.hear(from, epoch, beat);
+            }
+        }
+        node.replica.status().leaders
+    };
+    let leaders = leaders_after(&|_| (1, beat(0)));
+    let leader = *leaders.iter().find(|&&id| id != SUBJECT).unwrap();
+    let behind =
+        |first_turn| move |id| if id == leader.0 { (0, beat(first_turn)) } else { (1, beat(0)) };
+    assert_eq!(leaders_after(&behind(0)), leaders);
+    assert!(!leaders_after(&behind(9)).contains(&leader));
+    assert_eq!(leaders_after(&|_| (1, beat(0))), leaders);
 }

@@ -3,7 +3,7 @@
 use tallyrun_consensus::{Message, Notice};
 use tallyrun_protocol::{Block, Epoch, Height, Qc, StateCertificate};
 
-use crate::stage::{OTHERS, Stage, altered, checkpoint, sibling};
+use crate::stage::{NOTHING, OTHERS, Stage, altered, checkpoint, sibling};
 
 /// The subject has committed the block of view 10. Returns that block, and descendants of its sibling in these views.
 fn beside_a_fork(views: &[u64]) -> (Stage, Block, Vec<Block>) {
@@ -60,4 +60,24 @@ fn true_certificates_of_the_own_chain_make_no_rival_of_invented_blocks() {
     let second = carrying(&s, &s.block(&first, 13), &s.tip, &OTHERS);
     let qc = s.qc(&own);
     assert!(!is_noticed(&mut s, &own, vec![first, second], Some(qc)));
+}
+
+#[test]
+fn its_disk_keeps_no_certificate_of_the_rival_and_it_signs_nothing_more() {
+    let (mut s, own, rivals) = beside_a_fork(&[50, 51]);
+    let own_qc = s.qc(&s.block(&own, 11));
+    let (qc, theirs) = (s.qc(&rivals[1]), s.certificates(&rivals[1], None));
+    s.wait(5_000);
+    s.restart();
+    s.answer_probes(theirs.clone());
+    assert_eq!(s.disk.safety.as_ref().unwrap().certificates, theirs);
+
+    assert!(is_noticed(&mut s, &own, rivals, Some(qc)));
+    s.transcript();
+    s.show(2, theirs);
+    s.wait(5_000);
+    assert_eq!(s.transcript(), NOTHING);
+    let safety = s.disk.safety.unwrap();
+    assert_eq!(safety.certificates.qc.map(|qc| qc.block), Some(own_qc.block));
+    assert_eq!(safety.closed.0, 11);
 }
