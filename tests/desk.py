@@ -100,10 +100,12 @@ class Desk:
         return [it.obligation for it in listed]
 
     @contextlib.contextmanager
-    def settler(self, name: str = "settler", validator: int = 0) -> Iterator[subprocess.Popen]:
+    def settler(
+        self, name: str = "settler", validator: int = 0, options: str = ""
+    ) -> Iterator[subprocess.Popen]:
         """It writes its rounds to a file with this name, and ends by being killed."""
         with open(self.network.folder / name, "a") as log:
-            words = f"settler --json {self.key(VENUE)} --validator {validator}"
+            words = f"settler --json {self.key(VENUE)} --validator {validator} {options}"
             with self.start(words, stdout=log) as settler:
                 try:
                     yield settler

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import signal
 import time
 import urllib.error
 import urllib.request
@@ -19,6 +20,7 @@ from tallyrun._hashing import digest
 
 HOUSE, SHARE = 9, 500
 """The house's account has plenty of everything."""
+TIGHT = dict(snapshot_period_ms=1_000, snapshot_min_mib=0, retention_mib=1, min_results_ms=0)
 
 
 @pytest.fixture
@@ -104,6 +106,29 @@ def edit_the_addresses(desk, edit):
     path.write_text(json.dumps(network))
 
 
+def restart_each(desk, **settings):
+    for validator in range(4):
+        desk.network.kill(validator)
+        desk.network.start(validator, **settings)
+        desk.network.wait_until_healthy(validator)
+
+
+def prune_all_so_far(desk, validators):
+    height = desk.client.account(0).proof.checkpoint.height
+
+    def is_pruned():
+        desk.send([t.Transfer(0, 100, t.CASH, 1)] * 8_000, 0)
+        return all(int(desk.network.get(it, "/v1/status")["oldest"]) > height for it in validators)
+
+    eventually(is_pruned)
+
+
+def let_blocks_pass(desk, blocks):
+    last = desk.network.get(0, "/v1/status")["committed"] + blocks
+    while desk.network.get(0, "/v1/status")["committed"] <= last:
+        desk.send([t.Transfer(0, 100, t.CASH, 1)], 0)
+
+
 def book_a_disguised_gain_and_loss(desk, *more_buyers):
     """Six others give the share a price of 100.00. Returns the accounts that gain and lose."""
     gains, loses = desk.empty_accounts(20, 20)
@@ -137,18 +162,8 @@ def test_a_price_that_is_pruned_is_not_guessed(desk):
     gains, loses = book_a_disguised_gain_and_loss(desk)
     with desk.settler():
         eventually(lambda: len(desk.owed()) == 2)
-    network, height = desk.network, desk.client.account(0).proof.checkpoint.height
-    tight = dict(snapshot_period_ms=1_000, snapshot_min_mib=0, retention_mib=1, min_results_ms=0)
-    for validator in range(4):
-        network.kill(validator)
-        network.start(validator, history=tight)
-        network.wait_until_healthy(validator)
-
-    def is_pruned():
-        desk.send([t.Transfer(0, 100, t.CASH, 1)] * 8_000, 0)
-        return all(int(network.get(it, "/v1/status")["oldest"]) > height for it in range(4))
-
-    eventually(is_pruned)
+    restart_each(desk, history=TIGHT)
+    prune_all_so_far(desk, range(4))
     with settler_with_notes(desk, desk.key(VENUE)) as notes:
         eventually(lambda: "prices are unknown" in notes() or cash_of(desk, gains))
         let_the_settler_pass(desk)
@@ -245,6 +260,45 @@ def test_a_settler_goes_on_without_a_key_that_is_replaced(desk, replaced):
         desk.send([t.RotateKey(replaced, key)], replaced)
         settle_a_trade(desk, seller=21 + 23 - replaced, buyer=22)
         assert "going on without it" in notes()
+
+
+def test_where_reads_are_closed_a_settler_reads_on_with_its_next_key(desk):
+    restart_each(desk, api={"readers": "parties"})
+    network = desk.network
+    reader = t.Client(network.genesis, network.urls, reader=t.SecretKey.development(0))
+    with t.BlockingClient(reader) as desk.client:
+        test_a_settler_goes_on_without_a_key_that_is_replaced(desk, 21)
+
+
+def test_a_settler_whose_next_block_is_pruned_begins_anew_while_a_validator_is_down(desk):
+    restart_each(desk, history=TIGHT)
+    with desk.settler(options="--timeout 3s") as settler:
+        settle_a_trade(desk)
+        settler.send_signal(signal.SIGSTOP)
+        desk.network.kill(3)
+        let_blocks_pass(desk, 30)
+        prune_all_so_far(desk, range(3))
+        settler.send_signal(signal.SIGCONT)
+        settle_a_trade(desk)
+
+
+def test_a_settler_that_was_paused_pays_no_gain_by_the_blocks_of_before(desk):
+    house, gains, loses = desk.empty_accounts(19, 20, 20)
+    with desk.settler() as settler:
+        settle_a_trade(desk)
+        date = in_seconds(3)
+        desk.send(bare(house, gains, 1_000_00, date), VENUE)
+        eventually(lambda: in_seconds(0.3) > date)
+        settler.send_signal(signal.SIGSTOP)
+        eventually(lambda: len(desk.owed(due=True)) == 1)
+        # That is more than it is sent at once.
+        let_blocks_pass(desk, 200)
+        desk.send(bare(loses, house, 5_000_00, in_seconds(3)), VENUE)
+        eventually(lambda: len(desk.owed(due=True)) == 2)
+        desk.fund({(house, t.CASH): 1_000_00})
+        settler.send_signal(signal.SIGCONT)
+        let_the_settler_pass(desk)
+        assert cash_of(desk, gains) == 0
 
 
 @pytest.mark.xfail(strict=True, raises=KnownIssue, reason="U9")

@@ -1,6 +1,6 @@
 //! `tallyrun settler`.
 
-use std::{sync::Arc, time::Duration};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
 use serde_json::json;
@@ -37,25 +37,40 @@ pub(crate) struct Args {
 
 pub(crate) async fn run(args: Args, output: Output) -> Result<Exit> {
     let mut terminate = signal(SignalKind::terminate())?;
-    let session = args.connection.open_for(&args.signers)?;
+    tokio::select! {
+        failed = settle(args, output) => match failed? {},
+        _ = tokio::signal::ctrl_c() => {}
+        _ = terminate.recv() => {}
+    }
+    Ok(Exit::Done)
+}
+
+async fn settle(mut args: Args, output: Output) -> Result<Infallible> {
+    let mut session = args.connection.open_for(&args.signers)?;
     let mut keys = args.signers.given(&session.genesis)?;
     if keys.is_empty() {
         ensure!(session.genesis.is_development(), "give the key to sign with: --key FILE");
         keys.push(Arc::new(development_key().into()));
     }
     ensure!(keys.len() <= Settler::MAX_KEYS, "give at most {} keys", Settler::MAX_KEYS);
-    let settler = Settler {
+    let mut settler = Settler {
         client: session.client.clone(),
         keys: keys.into_iter().map(|key| key as Arc<dyn Signer>).collect(),
         envelopes: args.envelopes.into(),
         timeout: session.timeout,
     };
-    tokio::select! {
-        failed = settler.run(|event| report(event, output)) => match failed? {},
-        _ = tokio::signal::ctrl_c() => {}
-        _ = terminate.recv() => {}
+    loop {
+        let Err(error) = settler.run(|event| report(event, output)).await;
+        ensure!(error.is_forbidden(), error);
+        report(Event::Waiting(error.to_string()), output);
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        // Without `--reader` the first key reads, and it may have been replaced.
+        if !args.signers.keys.is_empty() {
+            args.signers.keys.rotate_left(1);
+        }
+        session = args.connection.open_for(&args.signers)?;
+        settler.client = session.client.clone();
     }
-    Ok(Exit::Done)
 }
 
 /// It begins with the first obligation, so that a devnet without any is not followed block by block.

@@ -35,6 +35,8 @@ pub(crate) enum Tie {
     AllOrNone {
         next: Digest,
     },
+    /// Another net of the pair is due and may be a loss, but its date is not complete.
+    NotYet,
 }
 
 #[derive(Clone, Copy)]
@@ -74,6 +76,9 @@ impl Ties {
                 ties.find_the_covers(&nets);
             }
         }
+        let falling = HashSet::from_iter(view.falling_nets().map(pair_of));
+        let waiting = view.odd_nets().filter(|net| falling.contains(&pair_of(&net.obligation)));
+        ties.0.extend(waiting.map(|net| (net.obligation.id, Tie::NotYet)));
         ties
     }
 

@@ -55,7 +55,7 @@ impl<'a> Funds<'a> {
         Self { view, ties, underway, places, positions: Vec::new(), sure: Vec::new() }
     }
 
-    /// Nothing if an account is frozen, or if it is too large.
+    /// Nothing if an account is frozen, if it is too large, or if its tie makes it wait.
     pub(crate) fn leg(&mut self, obligation: &'a Obligation) -> Option<Leg<'a>> {
         let &Obligation { low, high, asset, currency, quantity, cash, .. } = obligation;
         let largest = quantity.unsigned_abs().max(cash.unsigned_abs());
@@ -69,7 +69,8 @@ impl<'a> Funds<'a> {
         {
             return None;
         }
-        let [takes, gives] = tie.map(|tie| self.flows_of(tie, obligation)).unwrap_or_default();
+        let [takes, gives] =
+            tie.map_or(Some(Default::default()), |tie| self.flows_of(tie, obligation))?;
         let flows = [
             self.flow([low, high].map(|side| Position::Balance(side.account, asset)), quantity),
             self.flow([high, low].map(|side| Position::Balance(side.account, currency)), cash),
@@ -83,18 +84,19 @@ impl<'a> Funds<'a> {
         Some(Leg { obligation, size, is_divisible, is_tied: tie.is_some(), flows })
     }
 
-    fn flows_of(&mut self, tie: Tie, net: &Obligation) -> [Flow; 2] {
+    fn flows_of(&mut self, tie: Tie, net: &Obligation) -> Option<[Flow; 2]> {
         let credit = |member| Position::Credit(pair_of(net), member);
         let ((from, takes), (to, gives), spared) = match tie {
             Tie::Value(Stake { gainer, loser, covers, surplus, pays }) => {
                 ((credit(gainer), covers - surplus), (credit(loser), pays), surplus)
             }
             Tie::AllOrNone { next } => ((Position::Link(net.id), 1), (Position::Link(next), 1), 0),
+            Tie::NotYet => return None,
         };
-        [
+        Some([
             Flow { spared, ..self.flow([from, Position::Void], takes as i128) },
             self.flow([Position::Void, to], gives as i128),
-        ]
+        ])
     }
 
     /// The leg's set is complete. It may fail by itself, so no other may count on what it pays of losses.

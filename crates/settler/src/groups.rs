@@ -2,15 +2,15 @@
 
 use std::{collections::VecDeque, hash::BuildHasher};
 
-use foldhash::{HashSet, quality::RandomState};
+use foldhash::{HashMap, HashSet, quality::RandomState};
 use tallyrun_protocol::{Digest, Obligation};
 
 use crate::{
-    cover::pair_of,
+    cover::{Pair, pair_of},
     funds::Funds,
     pass::Tactic,
     rings::Search,
-    trim::{Choice, rank, trim},
+    trim::{Choice, serve_by_rank, trim},
 };
 
 #[derive(Clone, Copy)]
@@ -44,7 +44,9 @@ pub(crate) fn group<'a>(
     };
     add(&take_first_served(&mut chosen, &mut funds), None);
     if let Some(search) = tactic.rings {
-        for (number, ring) in take_rings(&mut chosen, &mut funds, search).iter().enumerate() {
+        for (number, ring) in
+            take_rings(&mut chosen, &mut funds, search, tactic.group).iter().enumerate()
+        {
             add(ring, Some(number));
         }
     }
@@ -66,41 +68,57 @@ fn take_first_served<'a>(chosen: &mut Vec<Chosen<'a>>, funds: &mut Funds<'a>) ->
     let mut choices = Vec::from_iter(
         trades.filter_map(|&(trade, share)| Some(Choice::new(funds.leg(trade)?, share))),
     );
-    choices.sort_by_cached_key(rank);
-    let mut scarce = HashSet::default();
-    for choice in &mut choices {
-        let short = choice
-            .leg
-            .moves(choice.leg.size)
-            .filter(|flow| funds.sure[flow.from] < flow.amount as i128);
-        scarce.extend(short.map(|flow| flow.from));
-        choice.take_alone(&mut funds.sure);
-    }
+    let scarce = serve_by_rank(&mut choices, &mut funds.sure);
     choices.retain(|choice| choice.leg.moves(choice.part).any(|flow| scarce.contains(&flow.from)));
     let served = Vec::from_iter(choices.iter().map(|choice| (choice.leg.obligation, 1.0)));
     take_out(chosen, served.iter());
     served
 }
 
-/// The rings of which something can settle without any other leg.
+/// The rings of which something can settle without any other leg than the nets that are tied to theirs.
 fn take_rings<'a>(
     chosen: &mut Vec<Chosen<'a>>,
     funds: &mut Funds<'a>,
     search: Search,
+    most_legs: usize,
 ) -> Vec<Vec<Chosen<'a>>> {
+    let ties = funds.ties;
+    let is_tied = |&(net, _): &Chosen<'a>| ties.on(net).is_some();
+    let mut tied = HashMap::<Pair, Vec<_>>::default();
+    for net in chosen.iter().copied().filter(is_tied) {
+        tied.entry(pair_of(net.0)).or_default().push(net);
+    }
     let mut rings = Vec::new();
     for places in search.rings(chosen.iter().map(|&(obligation, _)| obligation)) {
-        let ring = Vec::from_iter(places.into_iter().map(|place| chosen[place]));
-        let choice = |&(obligation, share): &Chosen<'a>| {
-            Some(Choice::new(funds.leg(obligation).filter(|leg| !leg.is_tied)?, share))
+        let mut ring = Vec::from_iter(places.into_iter().map(|place| chosen[place]));
+        let choice = |&(obligation, share): &Chosen<'a>, funds: &mut Funds<'a>| {
+            Some(Choice::new(funds.leg(obligation)?, share))
         };
-        let Some(mut set) = ring.iter().map(choice).collect::<Option<Vec<_>>>() else { continue };
         // Funds that are there go round by themselves.
-        if set.iter().any(|choice| choice.leg.affordable_part(choice.ration, &funds.sure) > 0) {
+        let needs_the_ring = |leg| {
+            choice(leg, funds).is_some_and(|it| it.leg.affordable_part(it.ration, &funds.sure) == 0)
+        };
+        if !ring.iter().all(needs_the_ring) {
             continue;
         }
+        let pairs =
+            HashSet::from_iter(ring.extract_if(.., |net| is_tied(net)).map(|net| pair_of(net.0)));
+        // Another ring may have taken them.
+        let Some(nets) = pairs.iter().map(|pair| tied.get(pair)).collect::<Option<Vec<_>>>() else {
+            continue;
+        };
+        if !pairs.is_empty()
+            && ring.len() + nets.iter().map(|nets| nets.len()).sum::<usize>() > most_legs
+        {
+            continue;
+        }
+        ring.extend(nets.into_iter().flatten());
+        let mut set = Vec::from_iter(ring.iter().filter_map(|leg| choice(leg, funds)));
         trim(&mut set, &mut funds.sure);
-        rings.extend(set.iter().any(|choice| choice.part > 0).then_some(ring));
+        if set.iter().any(|choice| choice.part > 0) {
+            pairs.iter().for_each(|pair| _ = tied.remove(pair));
+            rings.push(ring);
+        }
     }
     take_out(chosen, rings.iter().flatten());
     rings

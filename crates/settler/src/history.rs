@@ -4,7 +4,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use tallyrun_client::{Client, Failure, ReadError};
+use tallyrun_client::{Client, ReadError};
 use tallyrun_protocol::{Checkpoint, Digest, Height, Timestamp, api::Code};
 use tokio::{sync::mpsc, task::JoinSet, time::Instant};
 
@@ -144,11 +144,6 @@ impl Reader {
     }
 }
 
-/// While a validator is down, the others' refusals end in a timeout.
 fn is_pruned(error: &ReadError) -> bool {
-    matches!(
-        error,
-        ReadError::Refused(problem) | ReadError::TimedOut(Some(Failure::Refused(problem)))
-            if problem.code == Code::Pruned
-    )
+    crate::refusal(error) == Some(Code::Pruned)
 }

@@ -34,8 +34,8 @@ mod worth;
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
-use tallyrun_client::{AgreementError, Client, ReadError, SignError, Signer};
-use tallyrun_protocol::Outcome;
+use tallyrun_client::{AgreementError, Client, Failure, ReadError, SignError, Signer};
+use tallyrun_protocol::{Outcome, api::Code};
 use tokio::time::sleep;
 
 use crate::shift::Shift;
@@ -86,19 +86,46 @@ pub enum Error {
     NoResult(String),
 }
 
+/// While a validator is down, the others' refusals end in a timeout.
+fn refusal(error: &ReadError) -> Option<Code> {
+    match error {
+        ReadError::Refused(problem) | ReadError::TimedOut(Some(Failure::Refused(problem))) => {
+            Some(problem.code)
+        }
+        _ => None,
+    }
+}
+
 impl Error {
+    /// Whether validators do not take the client's passes, as when their key has been replaced.
+    pub fn is_forbidden(&self) -> bool {
+        self.refusal() == Some(Code::Forbidden)
+    }
+
+    fn refusal(&self) -> Option<Code> {
+        match self {
+            Self::Read(error) | Self::Agreement(AgreementError::Read(error)) => refusal(error),
+            Self::Agreement(AgreementError::NotReached {
+                last: Some(Failure::Refused(problem)),
+                ..
+            }) => Some(problem.code),
+            _ => None,
+        }
+    }
+
     fn may_pass(&self) -> bool {
         use ReadError::{Refused, TimedOut};
-        matches!(
-            self,
-            Self::Read(Refused(_) | TimedOut(_))
-                | Self::Agreement(
-                    AgreementError::NotReached { .. }
-                        | AgreementError::Read(Refused(_) | TimedOut(_))
-                )
-                | Self::Sign(SignError::Signer(_))
-                | Self::NoResult(_)
-        )
+        !self.is_forbidden()
+            && matches!(
+                self,
+                Self::Read(Refused(_) | TimedOut(_))
+                    | Self::Agreement(
+                        AgreementError::NotReached { .. }
+                            | AgreementError::Read(Refused(_) | TimedOut(_))
+                    )
+                    | Self::Sign(SignError::Signer(_))
+                    | Self::NoResult(_)
+            )
     }
 }
 
@@ -108,7 +135,7 @@ impl Settler {
     /// Each signer adds work to each leg, and a full envelope has room for no more.
     pub const MAX_KEYS: usize = 30;
 
-    /// Fails only if waiting cannot help.
+    /// Fails only if waiting cannot help, or if [another key](Error::is_forbidden) should read.
     pub async fn run(&self, mut on_event: impl FnMut(Event)) -> Result<Infallible, Error> {
         let mut shift = None;
         loop {
@@ -121,7 +148,9 @@ impl Settler {
                 return Err(error);
             }
             // The blocks that it has yet to see may have been pruned.
-            if matches!(error, Error::Read(ReadError::Refused(_))) {
+            if matches!(error, Error::Read(ReadError::Refused(_)))
+                || error.refusal() == Some(Code::Pruned)
+            {
                 shift = None;
             }
             on_event(Event::Waiting(error.to_string()));

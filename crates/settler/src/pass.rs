@@ -11,12 +11,12 @@ use tokio::time::Instant;
 use crate::budget::Budget;
 use crate::claims::{Claim, Claims};
 use crate::cover::{Pair, Ties, pair_of};
-use crate::funds::{Funds, Position};
+use crate::funds::{Flow, Funds, Position};
 use crate::groups::{Candidate, group};
 use crate::rationing::Rationing;
 use crate::rings::Search;
 use crate::setbacks::{Setbacks, Way};
-use crate::trim::{Choice, fill};
+use crate::trim::{Choice, fill, rank};
 use crate::view::View;
 
 /// The usual legs of one envelope. A block takes little of its heaviest lanes unless the others have as much, so
@@ -180,7 +180,7 @@ fn ration(ready: &[&Obligation], ties: &Ties, view: &View) -> Vec<f64> {
     shares
 }
 
-/// One set, and then each of those that are kept out of sets, with the nets that are tied to it.
+/// One set, and then each of those that are kept out of sets, with its ring or the nets that are tied to it.
 fn plan<'a>(
     group: &[Candidate],
     view: &'a View,
@@ -191,28 +191,52 @@ fn plan<'a>(
     let now = Instant::now();
     let mut together = Vec::new();
     let mut apart = Vec::new();
+    let mut rings = HashMap::<usize, Vec<_>>::default();
     let mut tied = HashMap::<Pair, Vec<_>>::default();
     for &Candidate { id, share, ring } in group {
         let due = view.due.get(&id).filter(|due| budget.allows(&due.obligation));
         let Some(leg) = due.and_then(|due| funds.leg(&due.obligation)) else { continue };
         let choice = Choice { ring, ..Choice::new(leg, share) };
-        match setbacks.way(choice.leg.obligation, now) {
-            Way::InASet => together.push(choice),
-            Way::Alone if choice.leg.is_tied => {
+        match (setbacks.way(choice.leg.obligation, now), ring) {
+            (Way::InASet, _) => together.push(choice),
+            (Way::Alone, Some(ring)) => rings.entry(ring).or_default().push(choice),
+            (Way::Alone, None) if choice.leg.is_tied => {
                 tied.entry(pair_of(choice.leg.obligation)).or_default().push(choice);
             }
-            Way::Alone => apart.push(vec![choice]),
-            Way::NotYet => {}
+            (Way::Alone, None) => apart.push(choice),
+            (Way::NotYet, _) => {}
         }
     }
-    let sets = [together].into_iter().chain(apart).chain(tied.into_values());
+    apart.sort_by_cached_key(rank);
+    let mut kept = keep_for(&apart, &together, &mut funds.sure);
+    let sets = [together].into_iter().chain(apart.into_iter().map(|choice| vec![choice]));
     let chosen = |mut set: Vec<Choice<'a>>| {
         fill(&mut set, &mut funds.sure);
+        kept.drain(..).for_each(|flow| funds.sure[flow.from] += flow.amount as i128);
         set.retain(|choice| choice.part > 0);
         set.iter().for_each(|choice| funds.drop_credit(&choice.leg));
         (!set.is_empty()).then_some(set)
     };
-    sets.filter_map(chosen).collect()
+    sets.chain(rings.into_values()).chain(tied.into_values()).filter_map(chosen).collect()
+}
+
+/// Takes out of the funds what the legs that go alone get by their rank, so that the set before them leaves it.
+fn keep_for(apart: &[Choice<'_>], together: &[Choice<'_>], funds: &mut [i128]) -> Vec<Flow> {
+    if apart.is_empty() {
+        return Vec::new();
+    }
+    let all = apart.iter().map(|it| (it, true)).chain(together.iter().map(|it| (it, false)));
+    let mut all = Vec::from_iter(all);
+    all.sort_by_cached_key(|(choice, _)| rank(choice));
+    let (mut kept, mut of_the_set) = (Vec::new(), Vec::new());
+    for (Choice { leg, ration, .. }, is_apart) in all {
+        for flow in leg.moves(leg.affordable_part(*ration, funds)) {
+            funds[flow.from] -= flow.amount as i128;
+            if is_apart { &mut kept } else { &mut of_the_set }.push(flow);
+        }
+    }
+    of_the_set.iter().for_each(|flow| funds[flow.from] += flow.amount as i128);
+    kept
 }
 
 /// Takes the envelope's gains out of the funds again, and sets aside the most that it needs at any point.

@@ -33,6 +33,8 @@ const LONGEST_WAIT: Duration = Duration::from_secs(3);
 const MOST_RATIONED_PASSES: usize = 32;
 /// The first envelopes of a pass travel while the next are planned, so many at a time.
 const ROUND: usize = 128;
+/// It plans only within so long of having asked for the present height, since it may have been paused or cut off.
+const FRESH: Duration = Duration::from_secs(2);
 /// So many blocks are fetched and verified while the settler plans.
 const BLOCKS_AHEAD: usize = 4;
 
@@ -42,6 +44,8 @@ pub(crate) struct Shift<'a> {
     blocks: mpsc::Receiver<Result<UnparsedBlock, ReadError>>,
     _following: JoinSet<Option<()>>,
     view: View,
+    /// When it last asked for the present height.
+    refreshed: Instant,
     history: History,
     authority: Authority,
     budget: Budget,
@@ -61,6 +65,7 @@ impl<'a> Shift<'a> {
         on_event: &mut impl FnMut(Event),
     ) -> Result<Self, Error> {
         let timeout = settler.timeout;
+        let refreshed = Instant::now();
         let any_account = settler.client.account(AccountId(0), timeout).await?;
         let start = *any_account.proof.checkpoint();
         let due = settler.client.agreed_due(&start, timeout).await?;
@@ -83,6 +88,7 @@ impl<'a> Shift<'a> {
             blocks,
             _following: following,
             view: View::after(&start, due.into_iter().map(|listed| listed.obligation)),
+            refreshed,
             history: History::before(&start, settler),
             authority: Authority::default(),
             budget: Budget::default(),
@@ -159,7 +165,7 @@ impl<'a> Shift<'a> {
                 self.follow_one(on_event).await?;
             }
             let room = self.underway.room().min(ROUND);
-            self.read_accounts(self.unknown_accounts(pass.next(room, &self.view))).await?;
+            self.prepare_round(&pass, room, on_event).await?;
             let parcels = pass.round(
                 &self.view,
                 &self.setbacks,
@@ -174,6 +180,30 @@ impl<'a> Shift<'a> {
             }
         }
         Ok(has_sent)
+    }
+
+    /// Brings the view up to date, with the accounts of the next round.
+    async fn prepare_round(
+        &mut self,
+        pass: &Pass,
+        room: usize,
+        on_event: &mut impl FnMut(Event),
+    ) -> Result<(), Error> {
+        // On a slow line that alone can take longer than a view stays fresh.
+        let mut allowed = FRESH;
+        loop {
+            if self.refreshed.elapsed() > FRESH / 2 {
+                let asked = Instant::now();
+                self.settler.client.account(AccountId(0), self.settler.timeout).await?;
+                self.catch_up(on_event).await?;
+                self.refreshed = asked;
+            }
+            self.read_accounts(self.unknown_accounts(pass.next(room, &self.view))).await?;
+            if self.refreshed.elapsed() <= allowed {
+                return Ok(());
+            }
+            allowed *= 2;
+        }
     }
 
     fn has_rested(&self, since: Instant) -> bool {

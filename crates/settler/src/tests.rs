@@ -3,6 +3,7 @@
 mod fails;
 mod refusals;
 mod rivals;
+mod ties;
 
 use std::collections::{BTreeMap, BTreeSet};
 

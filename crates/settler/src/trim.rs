@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 
+use foldhash::HashSet;
 use tallyrun_protocol::{Digest, Obligation};
 
 use crate::funds::Leg;
@@ -10,6 +11,8 @@ use crate::funds::Leg;
 /// cuts cannot circle for long.
 const FINE_TURNS: u32 = 10;
 const DOUBLINGS: u32 = 10;
+/// A trade keeps its rank for the proceeds of a chain of up to so many sales.
+const SWEEPS: usize = 8;
 
 /// A leg of a set that is being planned.
 pub(crate) struct Choice<'a> {
@@ -34,9 +37,15 @@ impl<'a> Choice<'a> {
         self.part = part;
     }
 
-    /// From nothing to the largest part that the funds pay for without any other leg.
-    pub(crate) fn take_alone(&mut self, funds: &mut [i128]) {
-        self.take(self.leg.affordable_part(self.ration, funds), funds);
+    /// Raises it to the largest part that the funds pay for without any other leg, and notes where a trade lacks some.
+    fn take_alone(&mut self, funds: &mut [i128], scarce: &mut HashSet<usize>) {
+        let had = self.part;
+        self.take(0, funds);
+        if self.leg.obligation.trade.is_some() {
+            let flows = self.leg.moves(self.leg.size);
+            scarce.extend(flows.filter(|it| funds[it.from] < it.amount as i128).map(|it| it.from));
+        }
+        self.take(self.leg.affordable_part(self.ration, funds).max(had), funds);
     }
 }
 
@@ -47,12 +56,34 @@ pub(crate) fn rank(choice: &Choice<'_>) -> (u64, Reverse<u128>, Digest) {
     (settle_at.day(), Reverse(if cash == 0 { quantity } else { cash }.unsigned_abs()), id)
 }
 
+/// Sorts the legs by rank, and gives each what it can have alone. Funds that a trade lacks go to no later leg while
+/// others may still bring in more. Returns where trades lack funds.
+pub(crate) fn serve_by_rank(set: &mut [Choice<'_>], funds: &mut [i128]) -> HashSet<usize> {
+    set.sort_by_cached_key(rank);
+    let mut sweeps_left = SWEEPS;
+    loop {
+        let (mut scarce, mut has_grown, mut has_skipped) = (HashSet::default(), false, false);
+        for choice in set.iter_mut().filter(|choice| choice.part < choice.ration) {
+            let Choice { ref leg, part, .. } = *choice;
+            if sweeps_left > 0 && leg.moves(leg.size).any(|flow| scarce.contains(&flow.from)) {
+                has_skipped = true;
+                continue;
+            }
+            choice.take_alone(funds, &mut scarce);
+            has_grown |= choice.part > part;
+        }
+        if !has_skipped {
+            return scarce;
+        }
+        sweeps_left = if has_grown { sweeps_left - 1 } else { 0 };
+    }
+}
+
 /// Where cash is short, cuts spread through a large set until little is left. So it first gets what each leg can
 /// have alone, then what each ring and each security can, and last what takes several.
 pub(crate) fn fill(set: &mut [Choice<'_>], funds: &mut [i128]) {
     let asset = |choice: &Choice<'_>| choice.leg.obligation.asset;
-    set.sort_by_cached_key(rank);
-    set.iter_mut().for_each(|choice| choice.take_alone(funds));
+    serve_by_rank(set, funds);
     set.sort_by_key(|choice| choice.ring);
     let rings = set.chunk_by_mut(|one, next| one.ring == next.ring);
     rings.filter(|ring| ring[0].ring.is_some()).for_each(|ring| trim(ring, funds));

@@ -56,6 +56,11 @@ impl View {
         self.odd.iter().map(|id| &*self.due[id]).filter(|net| self.is_ready(&net.obligation))
     }
 
+    /// The nets that may be losses, and are due but not ready.
+    pub(crate) fn falling_nets(&self) -> impl Iterator<Item = &Obligation> {
+        self.odd.iter().map(|id| &self.due[id].obligation).filter(|net| !self.is_ready(net))
+    }
+
     /// The dates whose nets only the [history](crate::history) can value.
     pub(crate) fn unvalued_dates(&self) -> BTreeSet<Timestamp> {
         let unknown = self.odd_nets().filter(|net| net.worth == Worth::Unknown);

@@ -62,3 +62,15 @@ fn a_large_dated_payment_comes_before_a_small_purchase() {
     day.settle();
     assert_eq!(day.balance(2, 0), 10_000);
 }
+
+#[test]
+fn the_proceeds_of_a_sale_go_to_the_purchase_that_ranks_first() {
+    let mut day = Day::with(&[(0, 1, 10), (1, 0, 500), (2, 2, 1_000)]);
+    day.trade((0, 1), 1, 10, 500);
+    let purchases = [100, 40].map(|shares| day.trade((2, 0), 2, shares, 10 * shares).id);
+    day.settle();
+    assert_eq!(
+        purchases.map(|id| day.due.get(&id).map(|rest| -rest.quantity)),
+        [Some(50), Some(40)]
+    );
+}

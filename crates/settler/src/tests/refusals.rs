@@ -81,3 +81,41 @@ fn no_number_of_races_that_a_rival_has_won_makes_a_trade_wait() {
         assert_eq!(setbacks.way(&trade, now + Duration::from_secs(wait)), Way::InASet);
     }
 }
+
+/// The sets of a pass that searches for rings, after a set of these was refused and nothing explains it.
+fn sets_after_the_refusal_of(day: &mut Day, refused: &[Obligation]) -> Vec<Set> {
+    let legs = refused.iter().map(|&obligation| (obligation, 0)).collect();
+    let set = Set { legs, payers: Default::default(), is_alone: false };
+    let mut setbacks = Setbacks::default();
+    let far_ahead = Instant::now() + Duration::from_secs(3_600);
+    setbacks.note(&set, Cause::Culprits(Default::default()), far_ahead);
+    day.show();
+    let mut pass = Pass::new(&day.view, Tactic::of_pass(5, 1, 1), std::iter::empty(), |_| true);
+    let parcels = pass.round(&day.view, &setbacks, &Claims::default(), &mut ample_budget(), 9);
+    parcels.into_iter().flat_map(|parcel| parcel.sets).collect()
+}
+
+#[test]
+fn trades_that_go_alone_keep_their_rank() {
+    let mut day = Day::with(&[(0, 1, 10_000), (1, 0, 1_500)]);
+    let [small, large, largest, middle] =
+        [100, 900, 1_000, 500].map(|size| *day.trade((0, 1), 1, size, size));
+    for set in sets_after_the_refusal_of(&mut day, &[small, large]) {
+        day.try_to_execute(&set).unwrap();
+    }
+    let left = |it: Obligation| day.due.get(&it.id).map_or(0, |rest| rest.cash);
+    assert_eq!([largest, large, middle, small].map(left), [0, 400, 500, 100]);
+}
+
+#[test]
+fn rings_whose_set_was_refused_each_get_a_set_of_their_own() {
+    let mut day = Day::default();
+    let mut ring = |first: u64, asset| {
+        [(0, 1), (1, 2), (2, 0)]
+            .map(|(from, to)| *day.net((first + from, first + to), asset, 10, 100))
+    };
+    let rings = [ring(0, 1), ring(3, 2)].concat();
+    let sets = sets_after_the_refusal_of(&mut day, &rings);
+    assert_eq!(Vec::from_iter(sets.iter().map(|set| set.legs.len())), [3, 3]);
+    sets.iter().for_each(|set| day.try_to_execute(set).unwrap());
+}

@@ -1,0 +1,13 @@
+# LE17: a sale's proceeds went to a later, smaller purchase
+
+State: fixed
+
+**Who found it.** The tester of the ledger and the settler.
+
+**How it showed.** They paid for 9 shares of the day's trade and 1 of the last day's, where a transfer paid for 0 and 10.
+
+**Cause.** One sweep by rank left what a leg brought in to those after it.
+
+**Fix.** Funds that a trade lacks go to no later leg until a sweep brings nothing more, for up to eight sweeps.
+
+**Test.** `the_proceeds_of_a_sale_go_to_the_purchase_that_ranks_first`.
