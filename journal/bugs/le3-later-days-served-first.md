@@ -12,4 +12,4 @@ State: fixed
 
 **Test.** `scarce_cash_goes_to_earlier_days_first_across_envelopes` and `a_large_dated_payment_comes_before_a_small_purchase` in `crates/settler`.
 
-**Cost.** One more sort in each pass. The order is for the funds that are there when a pass begins: what a set itself brings in, or what arrives between the rounds of a pass of over 128 envelopes, can still go to a later trade.
+**Cost.** One more sort in each pass. The order is for the funds that are there when a pass begins: what arrives between the rounds of a pass of over 128 envelopes can still go to a later trade.

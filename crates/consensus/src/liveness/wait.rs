@@ -6,16 +6,16 @@
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Wait {
     since_ms: u64,
-    half_delays: u64,
+    half_delays: u32,
     /// Δ when it began.
-    delay_ms: u64,
+    delay_ms: u32,
 }
 
 impl Wait {
     pub(crate) const ENDLESS: Self = Self { since_ms: u64::MAX, half_delays: 0, delay_ms: 0 };
 
     pub(crate) fn delays(delays: u64, since_ms: u64, delay_ms: u64) -> Self {
-        Self { since_ms, half_delays: 2 * delays, delay_ms }
+        Self { since_ms, half_delays: 2 * delays as u32, delay_ms: delay_ms as u32 }
     }
 
     pub(crate) fn round_trip(since_ms: u64, delay_ms: u64) -> Self {
@@ -23,10 +23,10 @@ impl Wait {
     }
 
     pub(crate) fn grace(since_ms: u64, delay_ms: u64) -> Self {
-        Self { since_ms, half_delays: 1, delay_ms }
+        Self { since_ms, half_delays: 1, delay_ms: delay_ms as u32 }
     }
 
     pub(crate) fn end_ms(self, delay_ms: u64) -> u64 {
-        self.since_ms + self.half_delays * delay_ms.min(self.delay_ms) / 2
+        self.since_ms + u64::from(self.half_delays) * delay_ms.min(self.delay_ms.into()) / 2
     }
 }
