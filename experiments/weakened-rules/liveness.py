@@ -43,7 +43,7 @@ RULES = {
     "admit a parked block that has a QC": (VOTE, "Some(block.id()) == high", "SAME && !WEAK"),
     "leave a view whose votes are split": (VIEWS, "self.votes.dissent(view)", "if WEAK { 0 } else { SAME }"),
     "call nobody silent without a quorum": (VIEWS, "self.active_count() >= self.committee.quorum()", "(WEAK || SAME)"),
-    "call nobody silent just after an outage": (VIEWS, "self.now.ms >= self.peers.returning_until_ms", "(WEAK || SAME)"),
+    "call nobody silent just after an outage": (VIEWS, "self.now.ms >= settled_ms", "(WEAK || SAME)"),
     "leave a view that its leader has left": (PACEMAKER, "_ if leader == Leader::HasGivenUp", "SAME && !WEAK"),
     "leave a view that lacks voters": (VIEWS, "|| self.lacks_voters(view)", "SAME && !WEAK"),
     "give up a turn that is short of votes": (PACEMAKER, "|_| outlook.is_short_of_votes", "SAME && !WEAK"),

@@ -210,3 +210,17 @@ fn rule_5_one_who_catches_up_commits_by_the_certificates_that_blocks_carry() {
     s.hear(1, Message::Blocks { qc: Some(s.qc(&b13)), blocks: vec![b11, b13] });
     assert_eq!(s.transcript(), ["commit 9", "commit 11"]);
 }
+
+#[test]
+fn execution_runs_only_so_far_ahead_of_a_chain_that_does_not_commit() {
+    let mut s = stage(ExecuteOn::Vote);
+    let mut tip = s.tip.clone();
+    for view in (11..250).step_by(2) {
+        let (block, certificates) = (s.block(&tip, view), s.certificates(&tip, Some(view - 1)));
+        s.propose_with(&block, certificates);
+        s.certify(&block);
+        tip = block;
+    }
+    assert_eq!((s.status().committed, s.status().proposed), (Height(8), tip.height));
+    assert_eq!(handed_over(&s).len(), 63);
+}
