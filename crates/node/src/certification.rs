@@ -264,12 +264,14 @@ impl Certification {
         self.window.lock().divergence
     }
 
-    /// From now on the validator answers nobody and endorses nothing, also after a restart. The first fork counts.
+    /// From now on the validator answers nobody and endorses nothing, also after a restart. The first fork counts,
+    /// until an epoch's end makes it final.
     pub(crate) fn found(&self, mut fork: Fork) {
         let is_new = self.progress.send_if_modified(|progress| {
-            fork = progress.fork.unwrap_or(fork);
+            let counts = |first: &Fork| first.sign != Sign::Rival || fork.sign != Sign::End;
+            fork = progress.fork.filter(counts).unwrap_or(fork);
             progress.diverged = true;
-            progress.fork.replace(fork).is_none()
+            progress.fork.replace(fork) != Some(fork)
         });
         if is_new {
             tracing::error!(

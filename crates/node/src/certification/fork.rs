@@ -49,7 +49,8 @@ impl Fork {
 
     pub(super) fn noted_in(data: &Path) -> io::Result<Option<Self>> {
         let entries = fs::read_dir(data)?.collect::<io::Result<Vec<_>>>()?;
-        Ok(entries.iter().find_map(|entry| Self::parse(entry.file_name().to_str()?)))
+        let notes = entries.iter().filter_map(|entry| Self::parse(entry.file_name().to_str()?));
+        Ok(notes.max_by_key(|fork| fork.sign == Sign::End))
     }
 
     pub(super) fn note_in(&self, data: &Path) -> io::Result<()> {

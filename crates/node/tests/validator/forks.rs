@@ -1,15 +1,19 @@
 //! A validator with evidence of another chain answers nobody, says why, and remembers it.
 
-use std::fs;
+use std::{fs, time::Duration};
 
 use tallyrun_node::{Hooks, confirm};
 use tallyrun_protocol::{
-    Decision, Reconfiguration, Transaction,
+    Decision, Envelope, Height, Reconfiguration, Transaction,
     api::{Code, Fate, Status},
     development,
 };
 
-use crate::{founders::copy, network::Network};
+use crate::{
+    founders::copy,
+    network::Network,
+    snapshots::{frequent, snapshot_above},
+};
 
 fn says(words: &str) -> impl Fn(&Status) -> bool {
     move |status| status.health.reason.as_ref().is_some_and(|it| it.contains(words))
@@ -23,8 +27,8 @@ async fn end_the_epoch(network: &Network) {
     network.until(0, |status| status.epoch.0 == 1).await;
 }
 
-#[tokio::test]
-async fn the_only_one_with_a_payment_that_the_others_have_lost_says_so_and_answers_no_more() {
+/// Validator 3 is stopped, and alone has the payment. The others have gone on beyond its last height.
+async fn second_chain() -> (Network, Envelope, Height) {
     let mut network = Network::lay_out(4);
     let data = [0, 1, 2].map(|other| network.config(other).data.clone());
     data.iter().for_each(|data| copy(data, &data.with_extension("backup")));
@@ -36,18 +40,39 @@ async fn the_only_one_with_a_payment_that_the_others_have_lost_says_so_and_answe
     for (other, data) in data.iter().enumerate() {
         fs::remove_dir_all(data).unwrap();
         fs::rename(data.with_extension("backup"), data).unwrap();
+        network.config(other).history = frequent();
         confirm(network.config(other)).unwrap();
         network.start(other, Hooks::default());
     }
     while network.settle(0, &network.payment(1, 100_000)).await.height() < last + 20 {}
+    (network, payment, last)
+}
 
+#[tokio::test]
+async fn one_whose_epoch_the_other_chain_has_ended_takes_no_snapshot_of_that() {
+    let (mut network, _, last) = second_chain().await;
+    end_the_epoch(&network).await;
+    snapshot_above(&mut network, 0, last + 20).await;
+    network.start(3, Hooks::default());
+    network.until(3, says("does not lead to the proven end")).await;
+    network.stop(3);
+    network.config(3).history.max_replay_mib = 0;
+    network.start(3, Hooks::default());
+    // It would ask for offers each second.
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    assert!(network.until(3, |_| true).await.executed < last + 20);
+}
+
+#[tokio::test]
+async fn the_only_one_with_a_payment_that_the_others_have_lost_says_so_and_answers_no_more() {
+    let (mut network, payment, _) = second_chain().await;
     network.start(3, Hooks::default());
     network.until(3, says("has a rival")).await;
     // The others' end of the epoch clears nothing, and alone it has nothing but its memory.
     end_the_epoch(&network).await;
     (0..4).for_each(|validator| network.stop(validator));
     network.start(3, Hooks::default());
-    assert!(says("has a rival")(&network.until(3, |_| true).await));
+    assert!(says("differs from another")(&network.until(3, |_| true).await));
     let path = format!("/v1/envelopes/{}?wait=none", payment.id());
     assert_eq!(network.get::<Fate>(3, &path).await, Err(Code::Diverged));
 }

@@ -114,9 +114,9 @@ impl<'a> Download<'a> {
         }
     }
 
-    /// How many of the sources are known to hold the snapshot.
-    pub(crate) fn holders(&self) -> usize {
-        self.sources.values().filter(|source| !source.is_a_guess).count()
+    /// The sources that are known to hold the snapshot.
+    pub(crate) fn holders(&self) -> impl Iterator<Item = ValidatorId> {
+        self.sources.iter().filter(|(_, source)| !source.is_a_guess).map(|(&peer, _)| peer)
     }
 
     pub(crate) fn sources(&self) -> Vec<ValidatorId> {
@@ -227,7 +227,7 @@ impl<'a> Download<'a> {
 
     /// Whether it is complete, or has nobody left who is known to hold the snapshot.
     pub(crate) fn has_ended(&self) -> bool {
-        self.is_complete() || self.holders() == 0
+        self.is_complete() || self.holders().next().is_none()
     }
 
     fn window(&self) -> usize {

@@ -14,7 +14,7 @@ use std::{
 };
 
 use rand::seq::SliceRandom;
-use tallyrun_protocol::{Checkpoint, Epochs, Genesis, Urgency, ValidatorId};
+use tallyrun_protocol::{Checkpoint, Committee, Epochs, Genesis, Urgency, ValidatorId};
 use tallyrun_state::{Draft, Seal};
 use tallyrun_store::Disk;
 
@@ -23,7 +23,7 @@ use super::{
     search::Search,
 };
 use crate::{
-    certification::Certification,
+    certification::{Certification, fork::Sign},
     execution::queue::ExecutionQueue,
     frames::{
         peer_message::PeerMessage,
@@ -164,8 +164,8 @@ impl Transfer<'_> {
             self.shared.ordering.tell(Input::Sealed(seal.block));
         }
         if may_come && self.rounds_waited <= ROUNDS_FOR_A_BLOCK {
-            let max_faulty = self.shared.epochs.lock().latest().max_faulty();
-            let is_lacking = offers.len() - suppliers.len() > max_faulty;
+            let lacking = offers.keys().copied().filter(|peer| !suppliers.contains(peer));
+            let is_lacking = has_an_honest_one(self.shared.epochs.lock().latest(), lacking);
             offers.retain(|peer, it| {
                 is_lacking && !suppliers.contains(peer) || self.is_far(&latest, it.checkpoint())
             });
@@ -180,12 +180,15 @@ impl Transfer<'_> {
         Ok(())
     }
 
-    /// Only the end of its epoch can refute a fork, and the way there may take a snapshot.
+    /// Only the end of its epoch can refute a fork, and the way there may take a snapshot. If that end is the
+    /// evidence, a snapshot would only put the other chain in the place of ours.
     fn may_go_on(&self) -> bool {
         let Handles { certification, epochs, .. } = self.shared;
         let fork = certification.progress().fork;
         certification.divergence().is_none()
-            && fork.is_none_or(|fork| epochs.lock().end_of(fork.epoch).is_some())
+            && fork.is_none_or(|fork| {
+                fork.sign != Sign::End && epochs.lock().end_of(fork.epoch).is_some()
+            })
     }
 
     fn take(&mut self, choice: Choice) -> Result<(), Stopped> {
@@ -286,7 +289,7 @@ impl Transfer<'_> {
     }
 
     /// Picks a peer at random, so that liars get no more than their share of the attempts, and
-    /// adds others that offer the same snapshot.
+    /// adds others that offer the same snapshot. Observers come last, since any number of them may lie.
     fn choose(
         &mut self,
         executed: &Checkpoint,
@@ -304,6 +307,7 @@ impl Transfer<'_> {
         }
         offers.retain(|(peer, _)| !self.distrusted.contains(peer));
         offers.shuffle(&mut rand::rng());
+        offers.sort_by_key(|&(peer, _)| !epochs.latest().is_validator(peer));
 
         let chosen = offers.iter().position(|(_, offer)| offer.is_genuine(&epochs));
         let (forged, rest) = offers.split_at(chosen.unwrap_or(offers.len()));
@@ -336,8 +340,9 @@ impl Transfer<'_> {
             if started.elapsed() > patience.mul_f64(GRACE + download.achievement()) {
                 // With an honest source among them, no other download would be faster. A large network has
                 // more liars than a download has sources, so there it gets one chance to find more.
-                let enough = self.shared.epochs.lock().latest().max_faulty() + 1;
-                if download.holders() < enough {
+                let committee = self.shared.epochs.lock().latest().clone();
+                let enough = committee.max_faulty() + 1;
+                if !has_an_honest_one(&committee, download.holders()) {
                     if enough <= MAX_SOURCES || patience > self.patience {
                         return Ok(false);
                     }
@@ -363,5 +368,26 @@ impl Transfer<'_> {
             }
         }
         Ok(download.is_complete())
+    }
+}
+
+/// Any number of observers may lie.
+fn has_an_honest_one(committee: &Committee, peers: impl Iterator<Item = ValidatorId>) -> bool {
+    peers.filter(|&peer| committee.is_validator(peer)).count() > committee.max_faulty()
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyrun_protocol::{Timestamp, development};
+
+    use super::*;
+
+    #[test]
+    fn no_number_of_observers_shows_that_a_source_is_honest() {
+        let committee = Committee::new(&development::genesis(4, 1, Timestamp(0))).unwrap();
+        let shows =
+            |peers: &[u16]| has_an_honest_one(&committee, peers.iter().copied().map(ValidatorId));
+        assert!(shows(&[2, 3]));
+        assert!(!shows(&[3, 4, 5, 6]));
     }
 }

@@ -142,8 +142,8 @@ fn a_peer_that_made_no_such_offer_counts_as_a_holder_only_once_it_has_answered()
     let mut download = Download::new(&truth.genesis, checkpoint, &[ValidatorId(0)], silence, now);
     download.widen(3, &mut (1..9).map(ValidatorId), now);
     let asked = download.poll(now);
-    assert_eq!((asked.len(), download.holders()), (3, 1));
+    assert_eq!((asked.len(), download.holders().count()), (3, 1));
     let (peer, id) = asked[2];
     download.receive(peer, Piece::read(&truth.file, id).unwrap().unwrap(), now);
-    assert_eq!(download.holders(), 2);
+    assert_eq!(download.holders().count(), 2);
 }
