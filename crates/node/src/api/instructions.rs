@@ -11,6 +11,7 @@ use tokio::time::timeout_at;
 use super::{
     accounts,
     extract::{Caller, Path, Query, TimeoutMs},
+    filling::Filling,
     history, lists,
     reply::Reply,
 };
@@ -88,48 +89,53 @@ pub(crate) async fn notices(
     Query(Params { from, timeout_ms, .. }): Query<Params>,
 ) -> Reply {
     caller.shared.answering()?;
-    let mut page = Vec::new();
-    let filling = fill(&caller, member, from, &mut page);
-    // What was found before a gap in history, or before the time was up, is still a page.
-    if let Ok(Err(problem)) = timeout_at(timeout_ms.deadline(), filling).await
-        && page.is_empty()
-    {
-        return Err(problem.into());
-    }
-    caller.shared.answering()?;
-    Ok(caller.format.reply(&page))
-}
-
-/// Waits for the first notice, and adds those after it that are certified already.
-async fn fill(
-    caller: &Caller,
-    member: PartyId,
-    from: u64,
-    page: &mut Vec<CertifiedNotice>,
-) -> Result<(), Problem> {
-    let Caller { shared, address, .. } = caller;
-    let exists = |number| number < shared.registry.lock().notices(member);
-    shared.certification.wait_for(|_| exists(from)).await;
+    let Caller { shared, address, .. } = &caller;
     let (mut bytes, mut held) = (0, Vec::new());
-    for number in (from..).take_while(|&number| exists(number)) {
-        let look = |block: &ExecutedBlock| block.notice(member, number);
-        let recent = shared.certification.find_recent(|it| Some((it.clone(), look(it)?)));
-        let found = match recent {
-            None => history::search_notices(caller, Notice::id(member, number), look).await?,
-            recent => recent,
+    let mut page = Filling::until(timeout_ms.deadline());
+    while bytes < NOTICES_PAGE_BYTES {
+        let later = page.items.len() as u64;
+        let next = async {
+            let Some(found) = notice(&caller, member, from + later, later == 0).await? else {
+                return Ok(None);
+            };
+            let Notice { endings, events, .. } = &found.notice;
+            held.push(address.hold(size_of_val(&endings[..]) + size_of_val(&events[..]))?);
+            bytes += codec::encoded_len(&found);
+            Ok(Some(found))
         };
-        let lacking = || refuse(Code::Pruned, format!("this validator lacks notice {number}"));
-        let (block, position) = found.ok_or_else(lacking)?;
-        if bytes >= NOTICES_PAGE_BYTES || number > from && !block.is_certified() {
+        if !page.add(next).await? {
             break;
         }
-        let notice = certified(caller, &block, position).await?;
-        let Notice { endings, events, .. } = &notice.notice;
-        held.push(address.hold(size_of_val(&endings[..]) + size_of_val(&events[..]))?);
-        bytes += codec::encoded_len(&notice);
-        page.push(notice);
     }
-    Ok(())
+    shared.answering()?;
+    Ok(caller.format.reply(&page.items))
+}
+
+/// Only the first notice of a page is waited for. A later one is none unless it is certified already.
+async fn notice(
+    caller: &Caller,
+    member: PartyId,
+    number: u64,
+    is_first: bool,
+) -> Result<Option<CertifiedNotice>, Problem> {
+    let shared = &caller.shared;
+    let exists = || number < shared.registry.lock().notices(member);
+    if !is_first && !exists() {
+        return Ok(None);
+    }
+    shared.certification.wait_for(|_| exists()).await;
+    let look = |block: &ExecutedBlock| block.notice(member, number);
+    let recent = shared.certification.find_recent(|it| Some((it.clone(), look(it)?)));
+    let found = match recent {
+        None => history::search_notices(caller, Notice::id(member, number), look).await?,
+        recent => recent,
+    };
+    let lacking = || refuse(Code::Pruned, format!("this validator lacks notice {number}"));
+    let (block, position) = found.ok_or_else(lacking)?;
+    if !is_first && !block.is_certified() {
+        return Ok(None);
+    }
+    certified(caller, &block, position).await.map(Some)
 }
 
 async fn certified(
