@@ -1,11 +1,17 @@
 # OP10: `status` counts a URL that is listed twice as two validators
 
-State: open
+State: fixed
 
-**Who found it.** The tester of storage and the operator's tools. No fix has been tried; what follows is that report.
+**Who found it.** The tester of storage and the operator's tools.
 
-- **Promise.** "`tallyrun status` asks every validator" (operating.md#health).
-- **Trigger and seen.** `network.json` has one URL twice. With that seat's validator down it prints `4 of 4 are healthy`, 2 of 2. **Control.** 3 of 4.
-- **Cause.** `ask_status` in `crates/client` checks the network, and `cli/src/query.rs` does not check the seat.
+**How it showed.** `network.json` had one URL at two seats. With the second seat's validator down, `status` printed `4 of 4 are healthy`.
 
-**Test.** [`op10_status_counts_a_seat_twice.py`](../../tests/known-bugs/op10_status_counts_a_seat_twice.py), which is expected to fail.
+**Cause.** It checked each answer's network, but not its seat.
+
+**Fix.** An answer from another seat is an error in that row, which says to correct the file.
+
+**Where else.** `present_height` counts by seats already.
+
+**Test.** `test_status_counts_a_validator_once_although_its_url_is_listed_twice`.
+
+**Cost.** A file whose URLs are not in the order of the seats now shows errors, where it showed each health under a wrong name.

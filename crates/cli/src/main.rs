@@ -41,6 +41,7 @@ mod signers;
 mod table;
 mod tolerance;
 mod transact;
+mod unique_keys;
 mod validator;
 mod verify;
 

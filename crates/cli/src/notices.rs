@@ -38,7 +38,11 @@ pub(crate) struct Args {
     connection: Connection,
 }
 
-pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
+pub(crate) async fn run(mut args: Args, output: Output) -> Result<()> {
+    if args.follow {
+        // It waits for whatever is missing, so it can begin while the network is stalled.
+        args.connection.accept_any_age();
+    }
     let session = args.connection.open()?;
     let (member, assets) = (args.member.id(&session).await?, Assets::current(&session).await);
     let parties =
@@ -47,7 +51,13 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
     let count = party.with_context(|| format!("there is no party {member}"))?.notices;
     let (mut follower, mut next) = (session.client.notices(member, args.from), args.from);
     while (args.follow || next < count) && output::failed_write().is_none() {
-        let certified = match follower.next(session.timeout).await {
+        let read = tokio::select! {
+            biased;
+            // It does not name the next notice, since nobody knows which was the last to be read.
+            () = output::reader_gone() => return Ok(()),
+            read = follower.next(session.timeout) => read,
+        };
+        let certified = match read {
             Err(ReadError::TimedOut(_)) if args.follow => continue,
             read => read.with_context(|| format!("cannot read notice {next}"))?,
         };

@@ -7,15 +7,20 @@ use std::{
     fmt::Display,
     io::{self, ErrorKind, Write},
     sync::OnceLock,
+    time::Duration,
 };
 
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use serde::Serialize;
 use tallyrun_protocol::{CheckpointProof, printable};
+use tokio::time::sleep;
 
 use crate::{problems::Problems, secrets};
 
 /// A longer cell sticks out of its column, rather than widening every row.
 const MAX_COLUMN_WIDTH: usize = 128;
+/// How often a command with nothing to print looks whether its reader is still there.
+const READER_PERIOD: Duration = Duration::from_millis(250);
 
 /// Why the first result that could not be printed is lost.
 static FAILED_WRITE: OnceLock<io::Error> = OnceLock::new();
@@ -70,6 +75,19 @@ pub(crate) fn line(text: impl Display) {
         && error.kind() != ErrorKind::BrokenPipe
     {
         FAILED_WRITE.set(error).ok();
+    }
+}
+
+/// Ends once nobody reads the results any more, as when `head` has had its lines.
+pub(crate) async fn reader_gone() {
+    let is_gone = || {
+        let stdout = io::stdout();
+        let mut watched = [PollFd::new(&stdout, PollFlags::empty())];
+        poll(&mut watched, Some(&Timespec::default())).is_ok()
+            && watched[0].revents().intersects(PollFlags::ERR | PollFlags::HUP)
+    };
+    while !is_gone() {
+        sleep(READER_PERIOD).await;
     }
 }
 

@@ -6,7 +6,6 @@ use anyhow::{Context, Result};
 use clap::Subcommand;
 use futures::future::join_all;
 use serde_json::json;
-use tallyrun_client::Failure;
 use tallyrun_protocol::{
     AccountId, Digest, Epoch, ValidatorId,
     api::{NextProtocol, Status},
@@ -162,10 +161,14 @@ async fn status(session: &Session, output: Output) -> Exit {
     let (client, within) = (&session.client, STATUS_TIMEOUT.min(session.timeout));
     let listings = &session.network.validators;
     let ask = async |place| {
-        let status = client.status(place, within).await?;
+        let status = client.status(place, within).await.map_err(|it| it.to_string())?;
+        if status.validator.index() != place {
+            let seat = status.validator;
+            return Err(format!("validator {seat} answers at this URL; correct network.json"));
+        }
         // Who is a validator is for the ledger to say, and not for the network's file.
         timeout(within, client.learn_epochs(place, status.epoch)).await.ok();
-        Ok::<_, Failure>(status)
+        Ok(status)
     };
     let answers = join_all((0..listings.len()).map(ask)).await;
     let committee = client.committee();
