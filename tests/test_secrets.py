@@ -179,6 +179,7 @@ def test_no_secret_reaches_an_output_an_error_or_a_log(tmp_path, monkeypatch):
         urls += [f"{start}desk:{MARK}@{hosts[1]}" for start in ("http://", "socks5://", "")]
         keys, files = key_places(folder), network_files(folder, urls)
         assert not leak(*case("keys new real.key --validator"))
+        (folder / "pin").write_text(f"{MARK}\n")
         jars = f"{ROOT}/sdk/java/target/*"
         cases = [
             (["java", "-cp", jars, ROOT / "tests/SecretUser.java", *keys, *files], {}),
@@ -188,6 +189,7 @@ def test_no_secret_reaches_an_output_an_error_or_a_log(tmp_path, monkeypatch):
             *url_cases(urls, files),
             *database_cases(urlsplit(postgres.create()).port),
             *misplaced_cases(),
+            *(case(words, "pin") for words in ("submit", "sign", "verify")),
         ]
         with ThreadPoolExecutor(4) as threads:
             leaks = list(filter(None, threads.map(lambda it: leak(*it), cases)))
@@ -210,3 +212,12 @@ def test_no_key_file_is_named_after_a_uri_with_a_slip(tmp_path):
         done = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
         assert not list(tmp_path.iterdir())
         assert "its vendor's tool" in done.stderr and MARK not in done.stderr
+
+
+def test_a_pins_file_in_place_of_another_is_not_quoted(tmp_path):
+    for pin in "271828", "271828-Abc", "Abc-271828":
+        (tmp_path / "pin").write_text(f"{pin}\n")
+        for words in "status --network", "verify none --genesis", "keys show", "node --config":
+            command, _ = case(words, "pin")
+            done = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
+            assert done.returncode == 1 and "271828" not in done.stderr
