@@ -1,14 +1,17 @@
 # CL11: Where reads are closed, a client without a pass gets `Unknown` without a reason
 
-State: open
+State: fixed
 
-**Who found it.** The tester of the clients. No fix has been tried; what follows is that report.
+**Who found it.** The tester of the clients.
 
-- **Class:** other broken promise.
-- **Promise:** "Once its expiry has passed, a working network always gives one of the first two answers", and "envelopes without a pass are served as well" (integrating.md).
-- **Trigger:** `readers = "parties"`, and a program without a `reader` that submits a saved envelope after its expiry, as after a crash. The guide does advise a `reader`.
-- **Seen:** `cl11-no-result-without-a-pass.py`, 6 of 6: the settled envelope is `Unknown(last_failure=None, refusal=None)`, although a plain `POST` of it without a pass gets `certified`. **Control:** before the expiry, 3 of 3 are certified.
-- **Cause:** `client/src/policy/delivery.rs:160` sends nothing after the expiry, and the inquiry is a read. `Courier::inconclusive` (`submit.rs:265`) leaves out the inquiry's last failure, so no expired envelope's `Unknown` names a refused read.
-- **Fix:** if the inquiry is `forbidden`, post the envelope, which also brings statements of expiry. Report `inquiry.last_failure()`.
+**How it showed.** With `readers = "parties"`, a client without a `reader` submitted a settled envelope after its expiry. It got `Unknown` with no reason, although a plain `POST` got the result.
 
-**Test.** [`cl11_no_result_without_a_pass.py`](../../tests/known-bugs/cl11_no_result_without_a_pass.py), which is expected to fail.
+**Cause.** Nothing was sent after the expiry, and the inquiry is a read. `submit` also left out the inquiry's last failure.
+
+**Fix.** Where an inquiry is `forbidden`, `submit` posts the envelope, which brings its result or a statement of expiry. `lookup` still sends nothing. Both name the last failure.
+
+**Where else.** It was in the Rust client, and so in Python, Java and the command line too.
+
+**Test.** `where_reads_are_closed_an_envelope_that_is_submitted_after_its_expiry_has_its_result` and `an_expired_envelope_that_stays_unknown_has_the_reason_of_its_inquiry`.
+
+**Cost.** Such a client uploads each expired envelope to each validator, one at a time.

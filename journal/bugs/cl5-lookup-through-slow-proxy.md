@@ -1,14 +1,18 @@
 # CL5: `lookup` gets no answer through a proxy that is slow to connect
 
-State: open
+State: fixed
 
-**Who found it.** The tester of the clients. No fix has been tried; what follows is that report.
+**Who found it.** The tester of the clients.
 
-- **Class:** other broken promise.
-- **Promise:** all clients go through `TALLYRUN_PROXY`, and get past a slow name server (integrating.md#proxies-and-name-servers, N69). `link/proxy.rs:17` allows a tunnel 15 s for that.
-- **Trigger:** a proxy that takes 2.5 s for a tunnel, and a client that has been idle for over 20 s.
-- **Seen:** `cl5-lookup-through-slow-proxy.py`: 4 of 4 lookups of a settled payment were `Unknown` after 15 to 20 s, while `submit` and `account` worked through the same proxy. **Control:** with 1.5 s, both are certified.
-- **Cause:** `client/src/inquiry.rs:91` cancels each question after 2 s. The dial runs inside the question (`link.rs:274`, `latest.rs:42`), so it is cancelled too, and begins anew in each round. Rust and Java share this.
-- **Fix:** dial in a task of its own, as the look-up of a name does. The signing of a read's pass (`passes.rs:39`) is cancelled in the same way, and so are `earlier_result` and any call with a short timeout.
+**How it showed.** Through a proxy that took 2.5 s for a tunnel, every lookup of a settled payment was `Unknown`, while `submit` worked.
 
-**Test.** [`cl5_lookup_through_slow_proxy.py`](../../tests/known-bugs/cl5_lookup_through_slow_proxy.py), which is expected to fail.
+**Cause.** An inquiry cancelled each question after 2 s. The dial ran inside the question, so it began anew each time.
+
+**Fix.** A dial has a task of its own, which outlives a short call and serves the next, in HTTP/2 and HTTP/1.1. And an inquiry [no longer cancels](re8-lookups-starve.md) its questions.
+
+**Where else.** It was in the Rust client, and so in Python, Java and the command line too. Any short read had it, and so had the signing of a pass, which now has such a task too. Two more flaws of passes went with it. One that was signed while the clock
+was far ahead stayed in use until the clock had caught up. And Python went on signing passes for which nobody waited any more.
+
+**Test.** `a_dial_outlives_a_call_that_is_shorter_and_serves_the_next` and `a_pass_that_was_signed_by_a_wrong_clock_is_replaced_once_that_is_corrected`.
+
+**Cost.** A signer that hangs is asked for a pass again only after 30 s.

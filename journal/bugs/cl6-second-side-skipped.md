@@ -1,15 +1,20 @@
 # CL6: In an overload, a client can skip a valid second side until it expires
 
-State: open
+State: fixed
 
-**Who found it.** The tester of the clients. No fix has been tried; what follows is that report.
+**Who found it.** The tester of the clients.
 
-- **Class:** other broken promise.
-- **Promise:** only envelopes with short-lived instructions are skipped, "and never for over two minutes" (integrating.md#when-a-validator-fails, N68).
-- **Trigger:** a client that has a line, and a trade's second side that is sent after the date in its id, or near it. That date binds only the first side.
-- **Seen:** `cl6-second-side-skipped.py`, 2 of 2 (a line of only 4 s did not show it): it expired after 31 s, while 1,299 other envelopes were certified and none waited over 10.5 s. Without the load it settles.
-- **Control:** with the date an hour ahead it settles in its turn, after 9.9 s.
-- **Cause:** `client/src/policy/period.rs:39` takes `remembered_until()`, the id's date, for the time at which any side goes stale. A date in the past gives the shortest period, 3 s.
-- **Fix:** ignore a date that has passed, since only a second side is worth sending then. For a date that is near, go by `valid_until` or say otherwise in the guide.
+**How it showed.** A trade's second side, valid for a day, was sent after the date in its id by a client with a line. It expired after 31 s, while 1,299 other envelopes were certified.
 
-**Test.** [`cl6_second_side_skipped.py`](../../tests/known-bugs/cl6_second_side_skipped.py), which is expected to fail.
+**Cause.** The client took that date for the time at which any side goes stale, although it binds only the first. A date in the past gave the shortest period.
+
+**Fix.** A date that has passed does not count, since only a second side is worth sending then.
+
+**A date that is near still counts.** The client cannot know which side it sends. If it went by `valid_until` alone, a line that is longer than the time to the date would let only stale first sides in, which is
+[the collapse](../matched-overload.md) that periods prevent. So a second side that is sent in the two minutes before the date can still be skipped. Once the date has passed, a new envelope with it is not.
+
+**Where else.** It was in the Rust client, and so in Python, Java and the command line too.
+
+**Test.** `a_second_side_that_is_valid_for_long_is_not_skipped_for_a_date_that_has_passed`.
+
+**Cost.** A first side that is sent too late keeps its place in line, only to fail.

@@ -1,14 +1,17 @@
 # CL7: A forked process cannot open a hardware module
 
-State: open
+State: fixed
 
-**Who found it.** The tester of the clients. No fix has been tried; what follows is that report.
+**Who found it.** The tester of the clients.
 
-- **Class:** other broken promise.
-- **Promise:** "A process that forks opens its own afterwards" (`pkcs11.py:19`), with any PKCS#11 token (hsm.md, N103).
-- **Trigger:** a module that wants a new `C_Initialize` in a child, as the standard says. SoftHSM does with `library.reset_on_fork = true`. The parent has opened and closed a signer.
-- **Seen:** `cl7-hsm-after-fork.py`: 4 of 4 workers get `CKR_CRYPTOKI_NOT_INITIALIZED`. **Control:** the parent opens none, and 4 of 4 sign.
-- **Cause:** `pkcs11/src/device.rs:171` returns the module that the parent initialised.
-- **Fix:** call `initialize` in every `log_in`. "Already initialised" is forgiven there anyway. That also mends a module that another part of the process has finalised.
+**How it showed.** The parent had opened and closed a signer. With SoftHSM's `library.reset_on_fork`, all four workers got `CKR_CRYPTOKI_NOT_INITIALIZED`.
 
-**Test.** [`cl7_hsm_after_fork.py`](../../tests/known-bugs/cl7_hsm_after_fork.py), which is expected to fail.
+**Cause.** A module was initialised once for the process, but PKCS#11 has a child do that again.
+
+**Fix.** Each login initialises it. "Already initialised" was forgiven anyway.
+
+**Where else.** All SDKs share this signer. It also mends a module that another part of the process has finalised.
+
+**Test.** `test_a_worker_opens_a_token_that_its_parent_has_opened`.
+
+**Cost.** One call for each login.

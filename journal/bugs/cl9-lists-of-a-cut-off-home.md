@@ -1,15 +1,18 @@
 # CL9: While its home is cut off, a client's lists stand still, beyond `max_age`
 
-State: open
+State: fixed
 
-**Who found it.** The tester of the clients. No fix has been tried; what follows is that report.
+**Who found it.** The tester of the clients.
 
-- **Class:** wrong answer, if `max_age` covers lists. P3 reads so, but the SDKs' own help names only accounts.
-- **Promise:** a client "refuses a state that is older than its `max_age`", and a validator that is cut off can give only a height "within `max_age`" (P3). A failed validator needs nothing of the caller (integrating.md#when-a-validator-fails).
-- **Trigger:** an honest home loses its peers, and the other three go on. The client only polls a list.
-- **Seen:** `cl9-lists-of-a-cut-off-home.py`, 2 of 2: with `max_age=2`, all 30 polls in 15 s gave the same old height and an empty list, without an error, until the counterparty's instruction lapsed. `account` did fail over.
-- **Control:** without the cut, 30 of 30 lists have it.
-- **Cause:** `client/src/lists.rs:129`, `have_proven`, never calls `if_fresh`, and asks for no proof of a height that it has seen.
-- **Fix:** remember the time of the highest verified checkpoint, and treat a list that is older than `max_age` as `behind`. `pending_sides`, `obligations` and `list` share this, in all three SDKs.
+**How it showed.** An honest home lost its peers. With `max_age=2`, all 30 polls of a list in 15 s gave the same old height and no error, until the counterparty's instruction had lapsed.
 
-**Test.** [`cl9_lists_of_a_cut_off_home.py`](../../tests/known-bugs/cl9_lists_of_a_cut_off_home.py), which is expected to fail.
+**Cause.** A list has a height but no time, and the client asked for no proof of a height that it had seen.
+
+**Fix.** A list is asked for from a height that is proven to be fresh. The client remembers the height and time of the last state that it has read. If that is too old, the validator must first prove a fresh
+one, or else counts as behind. A proof after the list would not do: the validator may have caught up between the two.
+
+**Where else.** It was in the Rust client, and so in Python, Java and the command line too. `agreed_list` had it as well. The other agreements begin at the present height.
+
+**Test.** `no_list_is_older_than_max_age`.
+
+**Cost.** One more round trip in each `max_age`. During a longer stall, lists fail as accounts do, unless `max_age` is raised. `notices --follow` still begins then.

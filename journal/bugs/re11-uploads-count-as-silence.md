@@ -1,15 +1,24 @@
 # RE11: On a slow uplink a client takes its own upload for silence, and large envelopes expire
 
-State: open
+State: fixed
 
-**Who found it.** The tester of the clients' record. No fix has been tried; what follows is that report.
+**Who found it.** The tester of the clients' record.
 
-- **Class:** no progress. Plain use, no fault. SR2 is the validators' limit on downloads, and K17b is a line that is too small for the load. This line has six times the room needed.
-- **Promise:** N67, old 62 and P4 (with a sound quorum new transactions commit). integrating.md#bulk-files: files "can be sent side by side". #when-a-validator-fails: "retries cannot saturate an uplink".
-- **Trigger:** an envelope needs over 3 s on its connection. The script submits eight files of 3,500 rows (155 KB each) side by side over 1 Mbit/s, to four healthy, idle validators.
-- **Seen:** 7 of 8 and 6 of 8 exit with 5 after a minute, having uploaded 7.6 MB for 1.2 MB of envelopes, with 517 dials. One file alone at 300 kbit/s took 25 s for 4 s of bytes.
-- **Controls:** one after another, all settle. With `--curl`, eight such envelopes side by side by plain HTTP on the same line are all certified in 11 s.
-- **Cause (by reading):** `client/src/link/http2.rs`, `Pulse::ping`. The ping waits in the socket behind the envelope, and only *received* bytes reset `silent_ticks`. After `SILENCE` (3 s) the connection is dropped in mid-upload. Before that, after some 300 ms, `policy/watch.rs` calls the lead silent for the same reason, so further leads get copies, which share the line.
-- **Fix:** count bytes that the peer has acknowledged as a sign of life, in both places, and send no copy while the first is still leaving.
+**How it showed.** Eight files of 155 KB were submitted side by side over 1 Mbit/s, which carries them in 10 s. Six or seven expired after a minute, with 7.6 MB uploaded and 517 dials.
 
-**Test.** [`re11_uploads_count_as_silence.py`](../../tests/known-bugs/re11_uploads_count_as_silence.py), which is expected to fail.
+**Cause.** A ping waits in the socket behind the envelope, and only bytes that were received counted as a sign of life. So the lead was soon called silent, and further leads got copies, which shared the line. After 3 s each connection
+was dropped in mid-upload.
+
+**Fix.** The client asks its kernel how many of the bytes before the ping are still unacknowledged. While that number falls, the connection stays, and the lead is not silent. Nor does the envelope get a further
+round of standbys meanwhile. Over HTTP/1.1, a request's time grows with its size.
+
+**What must not count.** The kernel of a validator that hangs acknowledges too, so bytes behind the ping are no sign. Acknowledgements still arrive for a round trip after a machine has died, so the policy ignores those.
+And a liar can take an upload slowly on purpose. So the first standbys are never held back, and further ones only for 1 ms for each 4 bytes of the envelope, which for a payment is nothing.
+
+**Options that were weighed, and not built.** A time allowance by size alone would leave a large envelope with a dead lead for half a minute. `TCP_NOTSENT_LOWAT` needs no `unsafe`, but shows progress in steps of up to 64 KB, which are 4 s on such a share of the line.
+
+**Where else.** It was in the Rust client, and so in Python, Java and the command line too.
+
+**Test.** `an_envelope_that_takes_long_to_leave_keeps_its_connection`, `no_further_copy_shares_the_line_with_an_envelope_that_is_still_leaving` and `a_lead_that_takes_its_time_over_a_small_envelope_keeps_it_from_nobody`.
+
+**Cost.** One `unsafe` call, and only Linux has it. A proxy on the near side of the slow line hides the acknowledgements. The line must still carry the first standbys' copies, so up to four of each envelope, within a validator's `slow_client_ms`.

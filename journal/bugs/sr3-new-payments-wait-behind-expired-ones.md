@@ -1,15 +1,20 @@
 # SR3: After an outage, a client's new payments wait behind its expired ones
 
-State: open
+State: fixed
 
-**Who found it.** The tester of overload. No fix has been tried; what follows is that report.
+**Who found it.** The tester of overload, and as RE3 the tester of the clients' record.
 
-- **Class:** other broken promise (time).
-- **Promise:** B4 and P4: new transactions commit within 5 s of healing. K21, "the inquiries about expired envelopes crowd out new ones", is marked as fixed.
-- **Trigger:** an ordinary fault. Two of four validators pause for 35 s, while one SDK client is given 60,000 payments with a life of 10 s. Limits are the defaults of any address but loopback.
-- **Seen:** `sr3-new-payments-wait-behind-expired-ones.py`, 2 of 2: 15.4 and 18.0 s after the healing, on cores that were 16 and 20% idle. The first new payment settled just when the backlog fell below 16,384. A second client in the same process needed 0.3 s. With a tenth of the allowance of time, a burst of 25 s did the same without any fault, 3 of 3: for up to a minute after it no new payment got through, on half idle cores, while plain requests from that address settled in 0.1 s.
-- **Control:** the same outage with 3,000 envelopes: 0.2 s.
-- **Cause:** `client/src/submit.rs:177` takes one of `MAX_DELIVERIES` turns (`client.rs:32`) and keeps it until the verdict, although nothing is sent after the expiry (`policy/delivery.rs:160`). Expired envelopes that wait for a turn get it before new ones. A new one can thus expire unsent, and join the backlog.
-- **Fix:** give the turn back, or stop waiting for it, once the envelope has expired and has no request open. All three SDKs share this.
+**How it showed.** Two of four validators paused for 35 s, while one client was given 60,000 payments with a life of 10 s. Its first new payment settled 15 to 18 s after the healing. Another client needed 0.3 s.
 
-**Test.** [`sr3_new_payments_wait_behind_expired_ones.py`](../../tests/known-bugs/sr3_new_payments_wait_behind_expired_ones.py), which is expected to fail.
+**Cause.** An envelope kept one of the client's 16,384 turns until its verdict, although nothing is sent after its expiry.
+
+**Fix.** It gives its turn back at its expiry, even with a request still open, which a liar could otherwise keep for 30 s.
+
+**Where else.** It was in the Rust client, and so in Python, Java and the command line too.
+
+**Test.** `expired_envelopes_leave_their_turns_to_new_ones`.
+
+**Cost.** None.
+
+**A second delay of a backlog.** If an epoch ended while a group's reports were on their way, each stale one was asked about alone, after 250 ms. That made 64 s for a group. Now the group is asked about again as one. The test is
+`a_group_of_reports_that_an_epochs_end_has_overtaken_is_asked_for_again_as_a_group`.

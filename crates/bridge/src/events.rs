@@ -1,10 +1,13 @@
 //! The queue of what Rust has to tell the host. The thread that collects events only passes them on, so the
 //! queue stays short.
 
-use std::collections::VecDeque;
+use std::{
+    collections::VecDeque,
+    sync::{Condvar, PoisonError},
+};
 
-use parking_lot::{Condvar, Mutex};
 use serde::Serialize;
+use tallyrun_client::locks::Mutex;
 
 use crate::objects::Id;
 
@@ -36,8 +39,9 @@ impl Events {
     }
 
     pub(crate) fn next(&self, most: usize) -> Vec<Event> {
-        let mut queue = self.queue.lock();
-        self.changed.wait_while(&mut queue, |queue| queue.events.is_empty() && !queue.is_closed);
+        let is_idle = |queue: &mut Queue| queue.events.is_empty() && !queue.is_closed;
+        let woken = self.changed.wait_while(self.queue.lock(), is_idle);
+        let mut queue = woken.unwrap_or_else(PoisonError::into_inner);
         let count = most.min(queue.events.len());
         queue.events.drain(..count).collect()
     }

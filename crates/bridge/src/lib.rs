@@ -19,7 +19,7 @@ mod signer;
 mod threads;
 mod views;
 
-use std::sync::Arc;
+use std::{mem, sync::Arc};
 
 use crate::{error::Error, events::Events, objects::Objects, request::Request, threads::Threads};
 pub use crate::{events::Event, form::Form};
@@ -57,6 +57,10 @@ impl Bridge {
 
     /// Ends all operations and connections. Requests that start nothing are still answered.
     pub fn close(&self) {
+        if self.threads.are_inherited() {
+            // The sockets are the parent's, and its threads may have held any of the locks.
+            return mem::forget(self.host.clone());
+        }
         self.threads.stop();
         self.host.events.close();
     }

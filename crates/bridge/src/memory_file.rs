@@ -12,8 +12,7 @@ use std::{
     sync::Arc,
 };
 
-use parking_lot::Mutex;
-use tallyrun_client::{Memory, Verifier};
+use tallyrun_client::{Memory, Verifier, locks::Mutex};
 
 use crate::objects::{Id, Objects};
 

@@ -5,7 +5,7 @@
 
 use std::{any::Any, collections::BTreeMap, sync::Arc};
 
-use parking_lot::Mutex;
+use tallyrun_client::locks::Mutex;
 
 use crate::error::{Error, Kind};
 

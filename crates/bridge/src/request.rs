@@ -34,6 +34,11 @@ pub(crate) enum Request {
     DescribeEnvelope {
         envelope: Hex,
     },
+    /// Whether signing these entries would give the envelope's own, however the host spells them.
+    HasEntries {
+        envelope: Hex,
+        entries: Vec<Entry>,
+    },
     /// For a host that signs by itself.
     CheckSignable {
         content: Hex,
@@ -113,6 +118,10 @@ pub(crate) enum Request {
         within_ms: u64,
         operation: Operation,
     },
+    /// Whether anybody still waits for that signature.
+    IsWanted {
+        slot: Id,
+    },
     /// Answers the wish for a signature.
     Signed {
         slot: Id,
@@ -170,6 +179,9 @@ impl Request {
             }
             Self::DescribeEnvelope { envelope } => {
                 return Ok(views::envelope(&envelope.envelope()?));
+            }
+            Self::HasEntries { envelope, entries } => {
+                return Ok(json!(envelope.envelope()?.content().entries == entries));
             }
             Self::CheckSignable { content } => check_signable(&content.decode()?)?,
             Self::Weigh { entry } => return weigh(entry.decode()?),
@@ -233,6 +245,7 @@ impl Request {
                 let within = Duration::from_millis(within_ms);
                 operation.start(bridge, id, objects.get(client)?, within)?;
             }
+            Self::IsWanted { slot } => return Ok(json!(objects.get::<Slot>(slot).is_ok())),
             Self::Signed { slot, signature } => {
                 // The slot is gone if its operation was cancelled meanwhile.
                 objects.get::<Slot>(slot).map(|slot| slot.set(signature)).ok();

@@ -1,8 +1,11 @@
 //! The threads on which operations run.
 
-use std::{mem, process};
+use std::{
+    mem::{self, ManuallyDrop},
+    process,
+};
 
-use parking_lot::Mutex;
+use tallyrun_client::locks::Mutex;
 use tokio::{
     runtime::{Builder, Runtime},
     task::AbortHandle,
@@ -18,7 +21,8 @@ enum State {
         most: usize,
     },
     Running {
-        runtime: Runtime,
+        /// In a forked process, dropping it would wait for threads that are not there.
+        runtime: ManuallyDrop<Runtime>,
         process: u32,
     },
     Stopped,
@@ -39,7 +43,7 @@ impl Threads {
             let mut builder = Builder::new_multi_thread();
             builder.worker_threads(cores.min(most)).thread_name("tallyrun").enable_all();
             let runtime = builder.build().map_err(|error| Kind::Internal.because(error))?;
-            *state = State::Running { runtime, process: process::id() };
+            *state = State::Running { runtime: ManuallyDrop::new(runtime), process: process::id() };
         }
         match &*state {
             State::Running { runtime, process } if *process == process::id() => {
@@ -51,13 +55,14 @@ impl Threads {
         }
     }
 
+    /// Whether they were started by a process from which this one was forked.
+    pub(crate) fn are_inherited(&self) -> bool {
+        matches!(*self.0.lock(), State::Running { process, .. } if process != process::id())
+    }
+
     pub(crate) fn stop(&self) {
-        match mem::replace(&mut *self.0.lock(), State::Stopped) {
-            State::Running { runtime, process } if process == process::id() => {
-                runtime.shutdown_background();
-            }
-            // After a fork, the threads and the sockets are the parent's.
-            other => mem::forget(other),
+        if let State::Running { runtime, .. } = mem::replace(&mut *self.0.lock(), State::Stopped) {
+            ManuallyDrop::into_inner(runtime).shutdown_background();
         }
     }
 }

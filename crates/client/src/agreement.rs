@@ -10,7 +10,6 @@ use futures::{
     future::try_join,
     stream::{self, FuturesUnordered},
 };
-use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tallyrun_protocol::{
     Checkpoint, Digest, Height, PartyId, ValidatorId,
@@ -20,6 +19,7 @@ use tokio::{sync::OnceCell, time::sleep};
 
 use crate::{
     Client, Failure, ReadError,
+    locks::Mutex,
     policy::{Fault, Page, Tally, Vote},
     read::patience,
 };
@@ -150,6 +150,7 @@ impl Client {
         let panel = Panel::of(self, within).await?;
         let (height, entries) = (self.min_height(), &entries);
         let ask = |validator| async move {
+            let height = self.fresh_height(validator, height).await?;
             let listed = self.ask_list(validator, path, height).await?;
             let page = Page::whole(entries(listed.list));
             self.have_proven(validator, listed.height).await?;

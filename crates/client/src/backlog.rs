@@ -6,14 +6,18 @@
 
 use std::{
     collections::BTreeMap,
+    mem,
     sync::{Arc, Weak},
     time::Duration,
 };
 
-use parking_lot::Mutex;
 use tallyrun_protocol::{
     Outline,
-    api::group::{MAX_ITEMS, Subject},
+    api::{
+        Code, Fate, Problem,
+        group::{MAX_ITEMS, Subject},
+    },
+    codec,
 };
 use tokio::{
     sync::Notify,
@@ -27,6 +31,7 @@ use crate::{
     fates::path_of_fate,
     inquiry::Inquiry,
     link::LAST_ANSWER,
+    locks::Mutex,
     reports::{self, Reports},
 };
 
@@ -145,6 +150,7 @@ async fn ask_about_group(client: &Client, validator: usize, group: &[Item]) {
         Reports::on(link, "/v1/inquiries", group.iter().map(subject).collect(), true).await
     };
     let mut reports = timeout(TRANSFER, asking).await.unwrap_or_else(|_| Err(link.timed_out()));
+    let mut has_met_an_end = false;
     for item in group {
         let report = match &mut reports {
             Ok(reports) => {
@@ -155,11 +161,25 @@ async fn ask_about_group(client: &Client, validator: usize, group: &[Item]) {
         if let Err(failure) = &report {
             reports = Err(failure.clone());
         }
-        hear(client, validator, item, Some(report.and_then(reports::body_of))).await;
+        let body = report.and_then(reports::body_of);
+        // Each would be asked about alone, after a pause. The first is, and the rest wait for a later pass.
+        let is_stale = body.as_ref().is_ok_and(|body| rests_on_retired_keys(client, body));
+        if !(is_stale && mem::replace(&mut has_met_an_end, true)) {
+            hear(client, validator, item, Some(body)).await;
+        }
     }
     // An answer that is read to its end leaves its connection fit for the next.
     if let Ok(mut reports) = reports {
         timeout(LAST_ANSWER, reports.next()).await.ok();
+    }
+}
+
+fn rests_on_retired_keys(client: &Client, report: &[u8]) -> bool {
+    let epochs = client.verifier().epochs();
+    match codec::decode(report) {
+        Ok(Fate::Certified(result)) => epochs.newer_basis(&result.proof).is_some(),
+        Ok(Fate::Expired(statement)) => epochs.end_of(statement.epoch).is_some(),
+        _ => false,
     }
 }
 
@@ -171,9 +191,17 @@ async fn hear(
 ) {
     if !inquiry.is_over() {
         let path = path_of_fate(inquiry.id, Some(*outline), "none");
-        let question = Question::Get(&path);
-        let fate = client.ask_fate(validator, question, heard, inquiry.id, Some(outline.expiry));
-        inquiry.hear(client, validator, fate.await);
+        let ask = |question, heard| {
+            client.ask_fate(validator, question, heard, inquiry.id, Some(outline.expiry))
+        };
+        let fate = match (ask(Question::Get(&path), heard).await, &inquiry.submitted) {
+            // Where reads are closed, one who sends the envelope is still told its fate.
+            (Err(Failure::Refused(Problem { code: Code::Forbidden, .. })), Some(envelope)) => {
+                ask(Question::Submit(envelope), None).await
+            }
+            (fate, _) => fate,
+        };
+        inquiry.hear(client, validator, fate);
         // A group's signatures take milliseconds to check.
         tokio::task::yield_now().await;
     }

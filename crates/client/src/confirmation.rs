@@ -9,7 +9,6 @@
 
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use tallyrun_protocol::{Checkpoint, Digest, Epoch, Timestamp};
 use tokio::{
     sync::Notify,
@@ -17,7 +16,7 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use crate::{Client, Failure, ReadError, link::Link, now, poll::Poll};
+use crate::{Client, Failure, ReadError, link::Link, locks::Mutex, now, poll::Poll};
 
 const PERIOD: Duration = Duration::from_secs(3_600);
 /// A client that is in use renews its confirmation at this age, so that no answer waits for it.

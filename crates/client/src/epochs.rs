@@ -3,11 +3,10 @@
 use std::time::Duration;
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use parking_lot::Mutex;
 use tallyrun_protocol::{Digest, Epoch};
 use tokio::time::timeout;
 
-use crate::{Client, Failure, Memory, exchange::TRANSFER};
+use crate::{Client, Failure, Memory, exchange::TRANSFER, locks::Mutex};
 
 /// No validator proved epochs that lead to the trusted checkpoint.
 #[derive(Debug, thiserror::Error)]

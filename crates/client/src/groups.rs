@@ -6,7 +6,6 @@
 use std::{mem, time::Duration};
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 use tallyrun_protocol::api::group::{MAX_ITEMS, Offer, ReportKind};
 use tokio::{
     sync::oneshot,
@@ -17,6 +16,7 @@ use crate::{
     Client, Failure,
     exchange::{TRANSFER, WAIT_MS},
     link::{LAST_ANSWER, Link},
+    locks::Mutex,
     policy::Role,
     reports::{self, Reports},
 };

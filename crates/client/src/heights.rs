@@ -3,11 +3,10 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use parking_lot::Mutex;
 use tallyrun_protocol::{AccountId, Height};
 use tokio::time::{sleep, timeout};
 
-use crate::{Client, Failure, ReadError, read::patience};
+use crate::{Client, Failure, ReadError, locks::Mutex, read::patience};
 
 impl Client {
     /// A certified height that is no lower than any which was certified before the call. A validator

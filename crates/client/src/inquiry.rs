@@ -1,29 +1,46 @@
-//! Finds out what became of an envelope, without sending it.
+//! Finds out what became of an envelope.
 
 use std::{collections::BTreeSet, future::pending, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream};
-use parking_lot::Mutex;
 use rand::seq::SliceRandom;
-use tallyrun_protocol::{Digest, Outline, api::Fate};
+use tallyrun_protocol::{Digest, Envelope, Outline, api::Fate};
 use tokio::{
-    sync::SetOnce,
-    time::{Instant, sleep_until, timeout},
+    sync::{Semaphore, SetOnce},
+    time::{Instant, sleep_until},
 };
 
 use crate::{
     Client, Failure, Question, Verdict, backlog::Backlog, fates::path_of_fate,
-    later_protocol::Undecoded, policy::Inquest,
+    later_protocol::Undecoded, locks::Mutex, policy::Inquest,
 };
 
-/// The least time between two rounds. Validators that answer at once could otherwise make an inquiry spin, and
+/// The least time between two questions to one validator. Validators that answer at once could otherwise make an inquiry spin, and
 /// few blocks pass in less.
 pub(crate) const INQUIRY_PERIOD: Duration = Duration::from_secs(1);
-/// How long one validator may hold up a round: the time in which the network promises a result.
-pub(crate) const INQUIRY_TIMEOUT: Duration = Duration::from_secs(2);
+/// That time doubles up to this, so that envelopes which never left cost little.
+const LONGEST_PERIOD: Duration = Duration::from_secs(4);
+/// How much sooner each f+1 validators are asked than the next. It is a round trip to the furthest.
+const HEAD_START: Duration = Duration::from_millis(400);
+/// How many questions of each kind one validator is asked at once, about envelopes that are not known to have expired.
+const TURNS: usize = 32;
+
+/// Those of one validator. Questions that it may keep open have their own, so that no other waits behind them.
+pub(crate) struct Turns {
+    waiting: Semaphore,
+    prompt: Semaphore,
+}
+
+impl Turns {
+    pub(crate) fn new() -> Self {
+        Self { waiting: Semaphore::new(TURNS), prompt: Semaphore::new(TURNS) }
+    }
+}
 
 pub(crate) struct Inquiry {
     pub id: Digest,
+    /// The envelope, if the caller wants it sent.
+    pub submitted: Option<Envelope>,
     pub undecoded: Undecoded,
     findings: Mutex<Findings>,
     /// An error is one that no other validator can mend.
@@ -38,9 +55,9 @@ struct Findings {
 }
 
 impl Inquiry {
-    pub(crate) fn about(id: Digest) -> Arc<Self> {
+    pub(crate) fn about(id: Digest, submitted: Option<Envelope>) -> Arc<Self> {
         let undecoded = Undecoded::default();
-        Arc::new(Self { id, undecoded, findings: Mutex::default(), end: SetOnce::new() })
+        Arc::new(Self { id, submitted, undecoded, findings: Mutex::default(), end: SetOnce::new() })
     }
 
     pub(crate) fn is_over(&self) -> bool {
@@ -82,26 +99,39 @@ impl Inquiry {
         }
     }
 
-    /// Asks every validator in turn, f+1 at a time, for ever. Each waits a while for the envelope.
+    /// Asks f+1 validators at first, and soon all of them, for ever. One that is slow holds up only itself.
     async fn await_result(&self, client: &Client, outline: Option<Outline>) {
-        let path = &path_of_fate(self.id, outline, "certified");
-        let expiry = outline.map(|outline| outline.expiry);
-        let ask = |validator| async move {
-            let fate = client.ask_fate(validator, Question::Get(path), None, self.id, expiry);
-            if let Ok(answer) = timeout(INQUIRY_TIMEOUT, fate).await {
-                self.hear(client, validator, answer);
+        let mut validators = Vec::from_iter(0..client.0.links.len());
+        validators.shuffle(&mut rand::rng());
+        let at_once = client.committee().max_faulty() + 1;
+        let keep_asking = |(nth, validator): (usize, usize)| async move {
+            let mut due = Instant::now() + HEAD_START * (nth / at_once) as u32;
+            let mut period = INQUIRY_PERIOD;
+            loop {
+                sleep_until(due).await;
+                due = Instant::now() + period;
+                period = LONGEST_PERIOD.min(2 * period);
+                self.hear(client, validator, self.ask(client, validator, outline).await);
             }
         };
-        loop {
-            let permit = client.0.inquiries.acquire().await;
-            let next_round = Instant::now() + INQUIRY_PERIOD;
-            let mut validators = Vec::from_iter(0..client.0.links.len());
-            validators.shuffle(&mut rand::rng());
-            let at_once = client.committee().max_faulty() + 1;
-            stream::iter(validators).for_each_concurrent(at_once, ask).await;
-            drop(permit);
-            sleep_until(next_round).await;
-        }
+        stream::iter(validators).enumerate().for_each_concurrent(None, keep_asking).await;
+    }
+
+    /// The validator waits a while for the envelope, unless it is waiting for too many others.
+    async fn ask(
+        &self,
+        client: &Client,
+        validator: usize,
+        outline: Option<Outline>,
+    ) -> Result<Fate, Failure> {
+        let Turns { waiting, prompt } = &client.0.inquiries[validator];
+        let (_turn, wait) = match waiting.try_acquire() {
+            Ok(turn) => (turn, "certified"),
+            Err(_) => (prompt.acquire().await.expect("it is never closed"), "none"),
+        };
+        let path = path_of_fate(self.id, outline, wait);
+        let expiry = outline.map(|outline| outline.expiry);
+        client.ask_fate(validator, Question::Get(&path), None, self.id, expiry).await
     }
 
     /// The answer must have been verified.

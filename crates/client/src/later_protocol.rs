@@ -6,10 +6,9 @@
 
 use std::collections::BTreeMap;
 
-use parking_lot::Mutex;
 use tallyrun_protocol::{Epoch, EpochRecord, NEWEST_PROTOCOL};
 
-use crate::{Client, Failure, client::Shared, policy::Fault};
+use crate::{Client, Failure, client::Shared, locks::Mutex, policy::Fault};
 
 /// A protocol version that the network has certified, and this software lacks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -1,44 +1,60 @@
 //! A value that one task fetches for all that want it, and again once it is stale.
 
-use std::sync::Arc;
+use tokio::sync::watch;
 
-use parking_lot::Mutex;
-use tokio::sync::OnceCell;
+use crate::locks::Mutex;
 
 /// Those who wait are woken together. Behind an async lock each would wait for the one before it
 /// to be scheduled, and on a busy runtime that queue never drains.
-pub(crate) struct Latest<T>(Mutex<Option<Arc<OnceCell<T>>>>);
+pub(crate) struct Latest<T>(Mutex<Option<watch::Receiver<Option<T>>>>);
 
-impl<T: Clone> Latest<T> {
+impl<T: Clone + Send + Sync + 'static> Latest<T> {
     pub(crate) fn new() -> Self {
         Self(Mutex::default())
     }
 
     pub(crate) fn peek(&self) -> Option<T> {
-        self.0.lock().as_ref()?.get().cloned()
+        self.0.lock().as_ref()?.borrow().clone()
     }
 
     /// Whether the last fetch that was begun has brought nothing yet.
     pub(crate) fn is_awaited(&self) -> bool {
-        self.0.lock().as_ref().is_some_and(|cell| !cell.initialized())
+        self.0.lock().as_ref().is_some_and(|fetched| fetched.borrow().is_none())
     }
 
-    pub(crate) async fn get<F: Future<Output = T>>(
+    /// The fetch has a task of its own, so it outlives a call that is shorter, and serves the next. It must
+    /// therefore limit its own time. There is no value if that task has panicked, or its runtime has ended.
+    pub(crate) async fn get<F: Future<Output = T> + Send + 'static>(
         &self,
         is_fresh: impl FnOnce(&T) -> bool,
         fetch: impl FnOnce() -> F,
-    ) -> T {
-        let cell = {
+    ) -> Option<T> {
+        let mut fetched = {
             let mut current = self.0.lock();
-            let cell = current.get_or_insert_default();
-            match cell.get() {
-                Some(value) if is_fresh(value) => return value.clone(),
-                Some(_) => *cell = Arc::default(),
-                None => {}
+            let mut under_way = None;
+            if let Some(fetched) = &*current {
+                match &*fetched.borrow() {
+                    Some(value) if is_fresh(value) => return Some(value.clone()),
+                    None if fetched.has_changed().is_ok() => under_way = Some(fetched.clone()),
+                    _ => {}
+                }
             }
-            cell.clone()
+            under_way.unwrap_or_else(|| current.insert(begin(fetch())).clone())
         };
-        // Boxed, or every caller's future would have room for what only one of them does.
-        Box::pin(async { cell.get_or_init(fetch).await.clone() }).await
+        // Boxed, or every caller's future would have room for what few of them do.
+        Box::pin(fetched.wait_for(Option::is_some)).await.ok()?.clone()
     }
+}
+
+fn begin<T: Send + Sync + 'static>(
+    fetch: impl Future<Output = T> + Send + 'static,
+) -> watch::Receiver<Option<T>> {
+    let (sender, fetched) = watch::channel(None);
+    tokio::spawn(async move {
+        tokio::select! {
+            value = fetch => drop(sender.send_replace(Some(value))),
+            () = sender.closed() => {}
+        }
+    });
+    fetched
 }

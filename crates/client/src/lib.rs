@@ -38,6 +38,8 @@ mod latest;
 mod link;
 mod linked;
 mod lists;
+#[doc(hidden)]
+pub mod locks;
 mod memory;
 mod open_questions;
 mod page;

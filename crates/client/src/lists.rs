@@ -2,7 +2,8 @@
 //!
 //! A list is one validator's word, and so is the height that it states. That validator must then prove
 //! a state that is as high, which raises the client's own height. So no later read goes back behind a
-//! list, and a liar gains nothing by stating a height that never comes.
+//! list, and a liar gains nothing by stating a height that never comes. No list is taken from below a height
+//! that is proven to be within `max_age`.
 //!
 //! Such a list may be shown. Whatever is to be signed takes an [agreement](crate::agreement).
 
@@ -67,7 +68,7 @@ impl Client {
             self.have_proven(validator, page.height).await?;
             Ok(page)
         };
-        self.read_state(Height(0), OPEN_PAGES, within, ask).await
+        self.read_list(within, ask).await
     }
 
     /// One page of the obligations that have not ended, on the word of whichever validator answers. One of
@@ -84,7 +85,7 @@ impl Client {
             self.have_proven(validator, listed.height).await?;
             Ok(listed)
         };
-        self.read_state(Height(0), OPEN_PAGES, within, ask).await
+        self.read_list(within, ask).await
     }
 
     async fn pending(
@@ -111,7 +112,7 @@ impl Client {
                 }
             }
         };
-        self.read_state(Height(0), OPEN_PAGES, within, ask).await
+        self.read_list(within, ask).await
     }
 
     /// The JSON of a page such as `/v1/parties`, `/v1/governors` or `/v1/motions`, on the word of whichever validator answers.
@@ -125,7 +126,20 @@ impl Client {
             self.have_proven(validator, listed.height).await?;
             Ok(listed)
         };
-        self.read_state(Height(0), OPEN_PAGES, within, ask).await
+        self.read_list(within, ask).await
+    }
+
+    /// As [`Self::read_state`], with a least height that is within [`Config::max_age`](crate::Config::max_age).
+    async fn read_list<T, F: Future<Output = Result<T, Failure>>>(
+        &self,
+        within: Duration,
+        ask: impl Fn(usize, Height) -> F,
+    ) -> Result<T, ReadError> {
+        let ask = &ask;
+        let ask_if_fresh = |validator, min_height| async move {
+            ask(validator, self.fresh_height(validator, min_height).await?).await
+        };
+        self.read_state(Height(0), OPEN_PAGES, within, ask_if_fresh).await
     }
 
     pub(crate) async fn have_proven(

@@ -5,10 +5,14 @@
 //! that has the retired keys. So one well-signed end rules its epoch out as the latest, whoever shows it, and
 //! the poll gives the slower addresses a moment to do so.
 
-use std::{collections::BTreeSet, pin::pin, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    pin::pin,
+    sync::{Arc, MutexGuard},
+    time::Duration,
+};
 
 use futures::future::{OptionFuture, join, join_all};
-use parking_lot::{Mutex, MutexGuard};
 use tallyrun_protocol::{Digest, Epoch, EpochChange, Epochs, ProofError};
 use tokio::{
     sync::Notify,
@@ -19,6 +23,7 @@ use crate::{
     Client, Failure,
     confirmation::{Moment, State},
     link::Link,
+    locks::Mutex,
 };
 
 /// How long the poll waits to have heard from all but a third, once enough agree. No round trip takes longer.

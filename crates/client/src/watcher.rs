@@ -45,7 +45,10 @@ async fn watch(client: Client) {
 
 async fn ping(Client(shared): Client, validator: usize) {
     let sent_ms = shared.ms();
-    let was_answered = shared.links[validator].ping().await.is_ok();
+    let on_progress = |age: Duration| {
+        shared.roster.lock().uploading(validator, age.as_millis() as u64, shared.ms());
+    };
+    let was_answered = shared.links[validator].ping(on_progress).await.is_ok();
     let mut roster = shared.roster.lock();
     let now_ms = shared.ms();
     roster.pinged(validator, was_answered, now_ms);

@@ -18,12 +18,12 @@ use cryptoki::{
     slot::Slot,
     types::AuthPin,
 };
-use parking_lot::Mutex;
+use tallyrun_client::locks::Mutex;
 use tallyrun_protocol::{PublicKey, Signature};
 
 use crate::{Error, Pin, Uri};
 
-/// A module is initialised once for the whole process, and stays loaded for whoever else uses it.
+/// A module is loaded once for the whole process, and stays for whoever else uses it.
 static MODULES: Mutex<BTreeMap<PathBuf, Pkcs11>> = Mutex::new(BTreeMap::new());
 
 pub(crate) struct Device {
@@ -166,16 +166,16 @@ fn not_ed25519() -> Error {
     Error::Setup("the token's key is not an Ed25519 key".into())
 }
 
+/// It initialises the module each time. A forked process must do so anew, and another part of this one may have finalised it.
 fn load(path: &Path) -> Result<Pkcs11, Error> {
-    match MODULES.lock().entry(path.into()) {
-        Entry::Occupied(known) => Ok(known.get().clone()),
-        Entry::Vacant(place) => {
-            let module = Pkcs11::new(path)?;
-            let started = module.initialize(CInitializeArgs::new(CInitializeFlags::OS_LOCKING_OK));
-            unless_already(RvError::CryptokiAlreadyInitialized, started)?;
-            Ok(place.insert(module).clone())
-        }
-    }
+    let mut modules = MODULES.lock();
+    let module = match modules.entry(path.into()) {
+        Entry::Occupied(known) => known.into_mut(),
+        Entry::Vacant(place) => place.insert(Pkcs11::new(path)?),
+    };
+    let started = module.initialize(CInitializeArgs::new(CInitializeFlags::OS_LOCKING_OK));
+    unless_already(RvError::CryptokiAlreadyInitialized, started)?;
+    Ok(module.clone())
 }
 
 /// Another part of the process may have taken the same step.

@@ -11,13 +11,13 @@ use std::{
     time::Duration,
 };
 
-use parking_lot::Mutex;
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     time::Instant,
 };
 
 use super::{REDIAL_PAUSE, Socket};
+use crate::locks::Mutex;
 
 /// After this, HTTP/2 is tried again.
 const PERIOD: Duration = Duration::from_secs(60);

@@ -1,6 +1,6 @@
 //! HTTP/1.1, for a validator behind a proxy that speaks nothing newer. Each open request takes a connection.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use http::{Request, Response, Uri, header};
@@ -10,14 +10,13 @@ use hyper::{
     client::conn::http1::{Builder, SendRequest},
 };
 use hyper_util::rt::TokioIo;
-use parking_lot::Mutex;
 use tokio::{
-    sync::{Semaphore, SemaphorePermit},
+    sync::{Semaphore, SemaphorePermit, oneshot},
     time::{Instant, timeout},
 };
 
 use super::{AnyError, IDLE_TIMEOUT, MAX_HEADER_BYTES, SILENCE, SILENT, Socket, route::Route};
-use crate::exchange::WAIT_MS;
+use crate::{exchange::WAIT_MS, locks::Mutex, policy::longest_upload_ms};
 
 const MAX_CONNECTIONS: usize = 256;
 /// A connection cannot be pinged while it waits, so it is given as long as a validator keeps a request.
@@ -57,8 +56,8 @@ impl Pool {
     }
 
     pub(super) async fn send(
-        &self,
-        route: &Route,
+        self: &Arc<Self>,
+        route: &Arc<Route>,
         request: Request<Bytes>,
     ) -> Result<Response<Body<'_>>, AnyError> {
         let room = self.room.acquire().await?;
@@ -67,30 +66,31 @@ impl Pool {
     }
 
     /// It does not wait for room.
-    pub(super) async fn ping(&self, route: &Route) -> Result<(), AnyError> {
+    pub(super) async fn ping(self: &Arc<Self>, route: &Arc<Route>) -> Result<(), AnyError> {
         let request = Request::head(format!("{}/v1/health", route.base)).body(Bytes::new())?;
         let answer = async { self.exchange(route, request).await?.body_mut().chunk().await };
         timeout(SILENCE, answer).await.map_err(|_| SILENT)?.map(drop)
     }
 
     async fn exchange(
-        &self,
-        route: &Route,
+        self: &Arc<Self>,
+        route: &Arc<Route>,
         request: Request<Bytes>,
     ) -> Result<Response<Body<'_>>, AnyError> {
         let request = in_origin_form(request)?;
+        let upload = Duration::from_millis(longest_upload_ms(request.body().len() as u64));
         loop {
             let idle = self.take_idle();
             let is_reused = idle.is_some();
             let mut sender = match idle {
                 Some(sender) => sender,
-                None => handshake(route.open().await?.socket).await?,
+                None => self.dial(route).await?,
             };
             let asking = async {
                 sender.ready().await?;
                 sender.send_request(request.clone().map(Full::new)).await
             };
-            match timeout(PATIENCE, asking).await.map_err(|_| SILENT)? {
+            match timeout(PATIENCE + upload, asking).await.map_err(|_| SILENT)? {
                 // The server may have closed it just now, and every request is safe to repeat.
                 Err(error) if is_reused && !error.is_parse() => {}
                 response => {
@@ -100,6 +100,19 @@ impl Pool {
                 }
             }
         }
+    }
+
+    /// A dial that outlives its call serves the next.
+    async fn dial(self: &Arc<Self>, route: &Arc<Route>) -> Result<Sender, AnyError> {
+        let (pool, route) = (self.clone(), route.clone());
+        let (caller, dialled) = oneshot::channel();
+        tokio::spawn(async move {
+            let outcome = async { handshake(route.open().await?.socket).await }.await;
+            if let Err(Ok(unclaimed)) = caller.send(outcome) {
+                pool.idle.lock().push((Instant::now(), unclaimed));
+            }
+        });
+        dialled.await?
     }
 
     fn take_idle(&self) -> Option<Sender> {

@@ -1,10 +1,11 @@
 //! One HTTP/2 connection, watched while it is in use.
 
 use std::{
+    mem,
     pin::pin,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -16,18 +17,22 @@ use h2::{
     client::{ResponseFuture, SendRequest},
 };
 use http::{Request, Response};
-use parking_lot::Mutex;
 use tokio::{
     runtime::Handle,
     sync::Notify,
     time::{Instant, sleep, timeout},
 };
 
-use super::{AnyError, IDLE_TIMEOUT, LAST_ANSWER, MAX_HEADER_BYTES, SILENCE, SILENT, Socket};
-use crate::policy::TICK_MS;
+use super::{
+    AnyError, IDLE_TIMEOUT, LAST_ANSWER, MAX_HEADER_BYTES, SILENCE, SILENT, Socket,
+    outflow::Outflow,
+};
+use crate::{locks::Mutex, policy::TICK_MS};
 
 /// Enough to keep a line of 300 Mbit/s full across the world.
 const WINDOW_BYTES: u32 = 16 << 20;
+/// How often a ping looks for signs of life. The policy must have one before its earliest verdict, at the second tick.
+const STEP: Duration = Duration::from_millis(TICK_MS / 2);
 
 #[derive(Clone)]
 pub(super) struct Connection {
@@ -44,8 +49,9 @@ pub(crate) struct Body {
 struct Pulse {
     pings: tokio::sync::Mutex<PingPong>,
     last_used: Mutex<Instant>,
-    /// Whether part of an answer has come since a ping last looked.
-    has_received: AtomicBool,
+    /// How many parts of answers have come.
+    received: AtomicU64,
+    outflow: Outflow,
     /// Tells that task to drop the connection.
     stopped: Notify,
 }
@@ -71,7 +77,10 @@ impl Drop for Posted {
 }
 
 impl Connection {
-    pub(super) async fn open(socket: impl Socket + 'static) -> Result<Self, AnyError> {
+    pub(super) async fn open(
+        socket: impl Socket + 'static,
+        outflow: Outflow,
+    ) -> Result<Self, AnyError> {
         let (sender, mut driver) = h2::client::Builder::new()
             .initial_window_size(WINDOW_BYTES)
             .initial_connection_window_size(WINDOW_BYTES)
@@ -82,7 +91,8 @@ impl Connection {
         let pulse = Arc::new(Pulse {
             pings: driver.ping_pong().expect("nobody else has taken it").into(),
             last_used: Instant::now().into(),
-            has_received: AtomicBool::new(false),
+            received: AtomicU64::new(0),
+            outflow,
             stopped: Notify::new(),
         });
         let connection = Self { sender, pulse: pulse.clone() };
@@ -117,8 +127,8 @@ impl Connection {
         Ok(response?.map(|stream| Body { stream, pulse }))
     }
 
-    pub(super) async fn ping(&self) -> Result<(), AnyError> {
-        self.pulse.ping().await
+    pub(super) async fn ping(&self, on_progress: impl Fn(Duration)) -> Result<(), AnyError> {
+        self.pulse.ping(on_progress).await
     }
 }
 
@@ -130,25 +140,34 @@ pub(super) fn was_retired(error: &h2::Error) -> bool {
 impl Body {
     pub(super) async fn chunk(&mut self) -> Result<Option<Bytes>, AnyError> {
         let Some(chunk) = self.stream.data().await.transpose()? else { return Ok(None) };
-        self.pulse.has_received.store(true, Relaxed);
+        self.pulse.received.fetch_add(1, Relaxed);
         self.stream.flow_control().release_capacity(chunk.len())?;
         Ok(Some(chunk))
     }
 }
 
 impl Pulse {
-    async fn ping(&self) -> Result<(), AnyError> {
-        let mut pings = self.pings.lock().await;
-        let mut pong = pin!(pings.ping(Ping::opaque()));
-        // Counted in ticks, which stretch when it is this process that cannot keep up.
-        let mut silent_ticks = 0;
-        while silent_ticks < SILENCE.as_millis() as u64 / TICK_MS {
-            if let Ok(answer) = timeout(Duration::from_millis(TICK_MS), &mut pong).await {
+    async fn ping(&self, on_progress: impl Fn(Duration)) -> Result<(), AnyError> {
+        let mut pong = pin!(async {
+            let mut pings = self.pings.lock().await;
+            self.outflow.mark();
+            pings.ping(Ping::opaque()).await
+        });
+        // Counted in steps, which stretch when it is this process that cannot keep up.
+        let (mut age, mut silence) = (Duration::ZERO, Duration::ZERO);
+        let (mut received, mut ahead) = (self.received.load(Relaxed), 0);
+        while silence < SILENCE {
+            if let Ok(answer) = timeout(STEP, &mut pong).await {
                 return Ok(answer.map(drop)?);
             }
-            // On a slow line the pong waits behind a long answer.
-            silent_ticks =
-                if self.has_received.swap(false, Relaxed) { 0 } else { silent_ticks + 1 };
+            // On a slow line the ping waits behind a long request, or the pong behind a long answer.
+            let has_sent = mem::replace(&mut ahead, self.outflow.ahead_of_ping()) > ahead;
+            let has_received = mem::replace(&mut received, self.received.load(Relaxed)) < received;
+            if has_sent {
+                on_progress(age);
+            }
+            age += STEP;
+            silence = if has_sent || has_received { Duration::ZERO } else { silence + STEP };
         }
         self.stopped.notify_one();
         Err(SILENT.into())
@@ -161,7 +180,7 @@ impl Pulse {
             sleep(SILENCE).await;
             let is_over = if Arc::strong_count(self) > 2 {
                 *self.last_used.lock() = Instant::now();
-                self.ping().await.is_err()
+                self.ping(drop).await.is_err()
             } else {
                 self.last_used.lock().elapsed() > IDLE_TIMEOUT
             };

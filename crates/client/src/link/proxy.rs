@@ -6,12 +6,15 @@ use bytes::Bytes;
 use http::{HeaderValue, Request, Uri, header};
 use http_body_util::Empty;
 use hyper_util::{client::proxy::matcher::Matcher, rt::TokioIo};
-use tokio::{
-    net::TcpStream,
-    time::{Instant, timeout},
-};
+use tokio::time::timeout;
 
-use super::{AnyError, Socket, host::Host, http1, route::basic_credentials};
+use super::{
+    AnyError, Socket,
+    host::Host,
+    http1,
+    outflow::Metered,
+    route::{Connected, basic_credentials},
+};
 use crate::Url;
 
 /// The proxy has its own name server to wait for.
@@ -39,15 +42,14 @@ impl Proxy {
         self.exceptions.intercept(validator).is_some()
     }
 
-    /// `target` is a host and a port. Also returns when the connection to the proxy was begun.
-    pub(super) async fn tunnel(
-        &self,
-        target: &str,
-    ) -> Result<(Box<dyn Socket>, Instant), AnyError> {
+    /// `target` is a host and a port.
+    pub(super) async fn tunnel(&self, target: &str) -> Result<Connected, AnyError> {
         let opening = async {
             let (tcp, began) = self.host.connect().await?;
+            let (tcp, outflow) = Metered::new(tcp);
             let tunnel = timeout(TUNNEL_TIMEOUT, self.ask_for_tunnel(tcp, target)).await;
-            Ok((tunnel.map_err(|_| "it has opened no tunnel in time")??, began))
+            let socket = tunnel.map_err(|_| "it has opened no tunnel in time")??;
+            Ok(Connected { socket, outflow, began })
         };
         let Host { name, port, .. } = &self.host;
         opening.await.map_err(|error: AnyError| format!("the proxy {name}:{port}: {error}").into())
@@ -55,7 +57,7 @@ impl Proxy {
 
     async fn ask_for_tunnel(
         &self,
-        tcp: TcpStream,
+        tcp: Metered,
         target: &str,
     ) -> Result<Box<dyn Socket>, AnyError> {
         let (mut sender, driver) = http1::builder().handshake(TokioIo::new(tcp)).await?;

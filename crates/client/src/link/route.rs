@@ -11,6 +11,7 @@ use tokio_rustls::TlsConnector;
 use super::{
     AnyError, Connector, Socket,
     host::{CONNECT_TIMEOUT, Host},
+    outflow::{Metered, Outflow},
     proxy::Proxy,
     tls,
 };
@@ -34,8 +35,16 @@ enum Way {
     Custom { connector: Connector, validator: usize },
 }
 
+pub(super) struct Connected {
+    pub socket: Box<dyn Socket>,
+    pub outflow: Outflow,
+    /// When the attempt began that reached the first hop.
+    pub began: Instant,
+}
+
 pub(super) struct Opened {
     pub socket: Box<dyn Socket>,
+    pub outflow: Outflow,
     /// Whether the handshake has settled on HTTP/1.1.
     pub is_http1: bool,
 }
@@ -84,16 +93,16 @@ impl Route {
     }
 
     pub(super) async fn open(&self) -> Result<Opened, AnyError> {
-        let (socket, _) = self.connect().await?;
-        let Some(tls) = &self.tls else { return Ok(Opened { socket, is_http1: false }) };
+        let Connected { socket, outflow, .. } = self.connect().await?;
+        let Some(tls) = &self.tls else { return Ok(Opened { socket, outflow, is_http1: false }) };
         let socket = tls::handshake(tls, &self.host.name, socket).await?;
         let is_http1 = socket.get_ref().1.alpn_protocol() == Some(tls::HTTP1);
-        Ok(Opened { socket: Box::new(socket), is_http1 })
+        Ok(Opened { socket: Box::new(socket), outflow, is_http1 })
     }
 
     /// The time for a connection, without the look-up of its name.
     pub(super) async fn round_trip(&self) -> Option<Duration> {
-        self.connect().await.ok().map(|(_, began)| began.elapsed())
+        self.connect().await.ok().map(|connected| connected.began.elapsed())
     }
 
     /// What a dial that has not ended is waiting for.
@@ -110,17 +119,19 @@ impl Route {
         }
     }
 
-    async fn connect(&self) -> Result<(Box<dyn Socket>, Instant), AnyError> {
+    async fn connect(&self) -> Result<Connected, AnyError> {
         match &self.way {
             Way::Direct => {
                 let (tcp, began) = self.host.connect().await?;
-                Ok((Box::new(tcp), began))
+                let (tcp, outflow) = Metered::new(tcp);
+                Ok(Connected { socket: Box::new(tcp), outflow, began })
             }
             Way::Proxy { proxy, target } => proxy.tunnel(target).await,
             Way::Custom { connector, validator } => {
                 let began = Instant::now();
                 let socket = timeout(CONNECT_TIMEOUT, connector(*validator)).await;
-                Ok((socket.map_err(|_| "the connector timed out")??, began))
+                let socket = socket.map_err(|_| "the connector timed out")??;
+                Ok(Connected { socket, outflow: Outflow::default(), began })
             }
         }
     }

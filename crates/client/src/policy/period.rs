@@ -33,10 +33,15 @@ pub struct Period {
 
 impl Period {
     /// Nothing if the envelope has no instruction that can go stale in line. The ledger's `time` is that of `now`.
+    ///
+    /// The date in a trade's id binds only the first side. Once it has passed, only a second side is worth sending.
     pub fn of(envelope: &Envelope, time: Timestamp, now: u64) -> Option<Self> {
         let entries = envelope.content().entries.iter();
         let instructions = entries.filter_map(|entry| entry.transaction.instruction());
-        let stale = instructions.map(|(side, _)| side.valid_until.min(side.remembered_until()));
+        let stale = instructions.map(|(side, _)| match side.remembered_until() {
+            date if date >= time => side.valid_until.min(date),
+            _ => side.valid_until,
+        });
         Self::until(stale.min()?, time, now)
     }
 

@@ -86,6 +86,12 @@ impl Watch {
         leaves
     }
 
+    /// The ping has waited for so long behind the client's own upload, which the validator is taking.
+    pub(super) fn held_up(&mut self, waited_ms: u64) {
+        self.lately_ms = self.lately_ms.max(waited_ms);
+        self.presence = Presence::Present;
+    }
+
     pub(super) fn answered(&mut self, now: u64) {
         self.last_answered = self.asked();
         let took_ms = self.ping.take().map_or(0, |(sent, _)| now - sent);

@@ -421,3 +421,24 @@ async fn lies_in_a_group_give_no_verdict() {
         assert!(matches!(verdict, Verdict::Unknown { .. }), "{lies:?}: {verdict:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn expired_envelopes_leave_their_turns_to_new_ones() {
+    const TURNS_OF_A_CLIENT: usize = 16_384;
+    let genesis = development::genesis(1, 100, Timestamp(0));
+    let new = envelope(&client(&genesis, simulated::over(1, |_, _| ())));
+    let mut chain = Chain::new(&genesis);
+    chain.commit(&new);
+    let chain = Arc::new(chain);
+    let client =
+        client_of(&genesis, move |asked| while_stalled(asked, result_in(&chain, asked))).await;
+    let old = long_expired(&client);
+    sleep(TURN).await;
+    for _ in 0..=TURNS_OF_A_CLIENT {
+        let (client, old) = (client.clone(), old.clone());
+        tokio::spawn(async move { client.submit(&old, AMPLE).await });
+    }
+    sleep(TURN).await;
+    let verdict = client.submit(&new, PROMISED).await;
+    assert!(matches!(verdict, Verdict::Certified(_)), "{verdict:?}");
+}

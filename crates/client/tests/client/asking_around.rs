@@ -415,3 +415,31 @@ async fn trust_waits_for_a_slow_validator_however_many_liars_stall() {
     client.trust(checkpoint, AMPLE).await.unwrap();
     assert!(client.verifier().epochs().lead_through(checkpoint));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_group_of_reports_that_an_epochs_end_has_overtaken_is_asked_for_again_as_a_group() {
+    const BACKLOG: u8 = 200;
+    let hasty = Config { lifetime: Duration::ZERO, ..simulated::over(1, |_, _| ()) };
+    let settled = envelope(&simulated::client(&genesis(), hasty));
+    let (before, after, id) = (History::new(TRUE, 0), History::new(TRUE, 1), settled.id());
+    let groups: [AtomicUsize; 4] = Default::default();
+    let config = simulated::unaided(4, None, move |validator, path| {
+        if path != "/v1/inquiries" {
+            return after.answer(id, path);
+        }
+        let history = if groups[validator].fetch_add(1, Relaxed) == 0 { &before } else { &after };
+        let Answer::Body(fate) = history.answer(id, path) else { unreachable!() };
+        let (fate, mut reports) = (Ok(codec::decode(&fate).unwrap()), Vec::new());
+        for place in 0..BACKLOG {
+            api::group::Report::last(place, &fate).append_to(&mut reports);
+        }
+        Answer::Body(reports)
+    });
+    let client = simulated::client(&genesis(), config);
+    let lookups = (0..BACKLOG).map(|_| {
+        let (client, settled) = (client.clone(), settled.clone());
+        async move { client.lookup(&settled, 5 * SECOND).await }
+    });
+    let verdicts = tokio::task::JoinSet::from_iter(lookups).join_all().await;
+    assert!(verdicts.iter().all(|verdict| matches!(verdict, Verdict::Certified(_))));
+}

@@ -289,3 +289,35 @@ async fn a_client_with_two_addresses_reads_nothing_older_than_it_has_told() {
         assert_eq!((told, read), expected);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn no_list_is_older_than_max_age() {
+    let cut_off = |validators: usize| {
+        let mut chain = Chain::new(&genesis());
+        for age_ms in [600_000, 0] {
+            chain.age_ms = age_ms;
+            chain.append(Vec::new());
+        }
+        let answer = move |validator: usize, path: &str| {
+            let height = if validator < validators { 2 } else { 3 };
+            if path.starts_with("/v1/accounts") {
+                let proof = chain.blocks[height as usize - 1].proof.clone();
+                return Answer::of(&CertifiedAccount { proof, ..chain.account(AccountId(0)) });
+            }
+            let empty = if path.starts_with("/v1/parties") { b"[]".into() } else { vec![0] };
+            Answer::List(Height(height), empty)
+        };
+        simulated::client(&genesis(), simulated::config(4, answer))
+    };
+    for (validators, expected) in [(1, Some(Height(3))), (4, None)] {
+        let client = || cut_off(validators);
+        let (member, start) = (PartyId(0), (Height(0), 0));
+        let heights = [
+            client().list::<Vec<()>>("/v1/parties", AMPLE).await.map(|it| it.height),
+            client().pending_sides(member, Whose::Own, AMPLE).await.map(|it| it.height),
+            client().pending_page(member, Whose::Own, start, AMPLE).await.map(|it| it.height),
+            client().obligations(Default::default(), AMPLE).await.map(|it| it.height),
+        ];
+        assert_eq!(heights.map(Result::ok), [expected; 4]);
+    }
+}

@@ -2,9 +2,12 @@
 
 use tallyrun_client::policy::{Delivery, Period, Reply, Role, Roster, Terms};
 use tallyrun_protocol::{
-    Digest, Timestamp,
+    Content, Digest, Entry, Envelope, Instruction, PartyId, Timestamp, Transaction,
     api::{Code, Problem},
+    development,
 };
+
+use crate::endings::sale;
 
 /// Its caller cannot give it up, since it may have been taken. If each call began at the back of the
 /// line, patience could end it before it had reached the front, and it would expire while younger ones settle.
@@ -132,4 +135,25 @@ fn one_quick_result_does_not_get_every_older_envelope_a_second_lead() {
     send(1_000).certified(&mut roster, 1_300, 1_900);
     let attempts = slow.iter_mut().flat_map(|delivery| delivery.poll(&mut roster, 2_000));
     assert_eq!(attempts.filter(|attempt| attempt.role == Role::Lead).count(), 64);
+}
+
+#[test]
+fn a_second_side_that_is_valid_for_long_is_not_skipped_for_a_date_that_has_passed() {
+    let (time, key) = (Timestamp(1_800_000_000_000), development::party_key(PartyId(0)));
+    let period = |date: u64, valid_until| {
+        let trade = format!("T@{date}").parse().unwrap();
+        let side = Transaction::Instruct(Instruction { trade, valid_until, ..sale() }.into());
+        let content = Content {
+            network: Digest::ZERO,
+            expiry: time + 60_000,
+            nonce: 0,
+            signers: vec![key.public()],
+            entries: vec![Entry::new(side)],
+        };
+        let signatures = vec![key.sign(&content.id())];
+        Period::of(&Envelope::new(content, signatures).unwrap(), time, 0)
+    };
+    assert_eq!(period(time.0 - 10_000, time + Timestamp::DAY_MS), None);
+    assert!(period(time.0 - 10_000, time + 8_000).is_some());
+    assert!(period(time.0 + 8_000, time + Timestamp::DAY_MS).is_some());
 }
