@@ -1,14 +1,17 @@
 # CL2: An unused `BlockingClient` hangs after a fork
 
-State: open
+State: fixed
 
-**Who found it.** The tester of the clients. No fix has been tried; what follows is that report.
+**Who found it.** The tester of the clients.
 
-- **Class:** hang.
-- **Promise:** a forked process can use "those that its parent had not used yet" (python.md#installing, N73), and every call has a `timeout`.
-- **Trigger:** plain use: `BlockingClient(Client.open(..))` at import time, and then a fork.
-- **Seen:** `cl2-blocking-client-fork.py`: 4 of 4 workers never return from `account(timeout=2)`. **Control:** made after the fork, 0 of 4.
-- **Cause:** `blocking.py:28-29` starts the loop's thread in the constructor, and `:140` waits for it without a limit.
-- **Fix:** make the loop and its thread at the first call, note the pid, and raise in another process as `bridge/src/threads.rs:48` does. `close` (`:45`) hangs likewise.
+**How it showed.** A `BlockingClient` was made before a fork. None of four workers returned from `account(timeout=2)`.
 
-**Test.** [`cl2_blocking_client_fork.py`](../../tests/known-bugs/cl2_blocking_client_fork.py), which is expected to fail.
+**Cause.** Its constructor started the loop's thread, which a child does not have.
+
+**Fix.** The thread starts at the first call. A child that calls one which its parent had used gets a `RuntimeError`, and its `close` does nothing.
+
+**Where else.** `Client` started its threads late already. But if one could not start, all later calls waited for ever. Now the next call starts it. `BlockingClient` also lacked `blocks` and `survey`.
+
+**Test.** `test_a_worker_can_use_an_unused_blocking_client_and_is_refused_a_used_one` and `test_a_client_works_once_its_threads_can_start`.
+
+**Cost.** None.

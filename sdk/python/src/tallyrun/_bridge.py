@@ -48,14 +48,15 @@ class Answer(NamedTuple):
 class Bridge:
     def __init__(self, reader: Signer | None, **settings: object) -> None:
         self._native = _native.Bridge()
-        self._reader = reader
         self._ids = itertools.count(_FIRST_FREE)
         self._waiters: dict[int, _Waiter] = {}
         self._wishes: queue.SimpleQueue[bytes | None] = queue.SimpleQueue()
-        self._first_use = threading.Lock()
+        self._starting = threading.Lock()
+        self._unstarted: list[Callable[[], None]] = [self._collect_events]
         settings["forgeries"] = _FORGERIES
         if reader is not None:
             settings["reader"] = {"listener": _READER, "key": reader.public.hex()}
+            self._unstarted.insert(0, lambda: self._sign_passes(reader))
         self._request_slowly("open_client", id=_CLIENT, settings=settings)
 
     def close(self) -> None:
@@ -75,10 +76,8 @@ class Bridge:
         """Cancelling it ends the operation."""
         id_, waiter = next(self._ids), asyncio.get_running_loop().create_future()
         # Threads start this late so that a process can fork with a client that it has not used.
-        if self._first_use.acquire(blocking=False):
-            _start_thread(self._collect_events)
-            if self._reader is not None:
-                _start_thread(self._sign_passes, self._reader)
+        if self._unstarted:
+            self._start_threads()
         self._waiters[id_] = waiter
         try:
             terms = {"within_ms": milliseconds(timeout), "operation": {name: fields}}
@@ -112,6 +111,13 @@ class Bridge:
         """For those that check signatures."""
         return unwrap(self._native.call_without_gil(json.dumps({name: fields})))
 
+    def _start_threads(self) -> None:
+        """One that cannot start is tried again at the next call."""
+        with self._starting:
+            while self._unstarted:
+                threading.Thread(target=self._unstarted[-1], name="tallyrun", daemon=True).start()
+                self._unstarted.pop()
+
     def _collect_events(self) -> None:
         try:
             while self._pass_on(self._native.next_events()):
@@ -143,6 +149,8 @@ class Bridge:
         """It has a thread of its own, since a device may be slow."""
         while text := self._wishes.get():
             wish = json.loads(text)
+            if not self._request("is_wanted", slot=wish["slot"]):
+                continue
             try:
                 digest = bytes.fromhex(wish["message"])[-32:]
                 signature = {"Ok": checked_signature(reader, digest).hex()}
@@ -186,7 +194,3 @@ def _resolve(outcomes: list[tuple[_Waiter, _Outcome]]) -> None:
     for waiter, outcome in outcomes:
         if not waiter.done():
             waiter.set_result(outcome)
-
-
-def _start_thread(work: Callable[..., None], *arguments: object) -> None:
-    threading.Thread(target=work, args=arguments, name="tallyrun", daemon=True).start()

@@ -1,6 +1,7 @@
 """The client for programs without asyncio."""
 
 import asyncio
+import os
 import threading
 from collections.abc import AsyncIterator, Coroutine, Iterable, Iterator, Sequence
 from typing import Any, Self, TypeVar
@@ -12,11 +13,26 @@ from .keys import Signer
 from .lists import Listed
 from .notices import PendingInstruction, PendingSide
 from .obligations import DuePlace, ListedObligation
-from .proofs import CertifiedNotice, CheckpointProof, Executed
+from .proofs import CertifiedBlock, CertifiedNotice, CheckpointProof, Executed
 from .transactions import DatedInstruction, Instruction, Transaction
 from .verdicts import Verdict
 
 T = TypeVar("T")
+
+_INHERITED = "the client was in use before this process was forked; make a new one"
+
+
+class _LoopThread:
+    def __init__(self) -> None:
+        self.process = os.getpid()
+        self.loop = asyncio.new_event_loop()
+        self._thread = threading.Thread(target=self.loop.run_forever, name="tallyrun", daemon=True)
+        self._thread.start()
+
+    def stop(self) -> None:
+        self.loop.call_soon_threadsafe(self.loop.stop)
+        self._thread.join()
+        self.loop.close()
 
 
 class BlockingClient:
@@ -24,9 +40,7 @@ class BlockingClient:
 
     def __init__(self, client: Client) -> None:
         self._client = client
-        self._loop = asyncio.new_event_loop()
-        self._thread = threading.Thread(target=self._loop.run_forever, name="tallyrun", daemon=True)
-        self._thread.start()
+        self._thread: _LoopThread | None = None
         self._closing = threading.Lock()
         self._closed = False
 
@@ -38,14 +52,14 @@ class BlockingClient:
 
     def close(self) -> None:
         """Calls that are waiting on other threads end with ``CancelledError``."""
+        if self._is_inherited():
+            return
         with self._closing:
             if self._closed:
                 return
-            self._closed = True
-        asyncio.run_coroutine_threadsafe(self._wind_down(), self._loop).result()
-        self._loop.call_soon_threadsafe(self._loop.stop)
-        self._thread.join()
-        self._loop.close()
+            thread, self._closed = self._started(), True
+        asyncio.run_coroutine_threadsafe(self._wind_down(), thread.loop).result()
+        thread.stop()
 
     @property
     def min_height(self) -> int:
@@ -60,11 +74,19 @@ class BlockingClient:
     def submit(self, envelope: Envelope, *, timeout: float = DEFAULT_TIMEOUT) -> Verdict:
         return self._run(self._client.submit(envelope, timeout=timeout))
 
+    def survey(self) -> None:
+        self._run(self._client.survey())
+
     def lookup(self, envelope: Envelope | bytes, *, timeout: float = DEFAULT_TIMEOUT) -> Verdict:
         return self._run(self._client.lookup(envelope, timeout=timeout))
 
     def account(self, account: int, *, timeout: float = DEFAULT_TIMEOUT) -> CertifiedAccount:
         return self._run(self._client.account(account, timeout=timeout))
+
+    def blocks(
+        self, height: int, index: int = 0, *, timeout: float = DEFAULT_TIMEOUT
+    ) -> tuple[CertifiedBlock, ...]:
+        return self._run(self._client.blocks(height, index, timeout=timeout))
 
     def proof_of(self, height: int, *, timeout: float = DEFAULT_TIMEOUT) -> CheckpointProof:
         return self._run(self._client.proof_of(height, timeout=timeout))
@@ -128,14 +150,25 @@ class BlockingClient:
             call.cancel()
         await asyncio.gather(*calls, return_exceptions=True)
         await self._client.close()
-        await self._loop.shutdown_asyncgens()
+        await asyncio.get_running_loop().shutdown_asyncgens()
+
+    def _started(self) -> _LoopThread:
+        """It starts this late so that a process can fork with a client that it has not used."""
+        self._thread = self._thread or _LoopThread()
+        return self._thread
+
+    def _is_inherited(self) -> bool:
+        return self._thread is not None and self._thread.process != os.getpid()
 
     def _run(self, work: Coroutine[Any, Any, T]) -> T:
+        if self._is_inherited():
+            work.close()
+            raise RuntimeError(_INHERITED)
         with self._closing:
             if self._closed:
                 work.close()
                 raise RuntimeError("the client is closed")
-            future = asyncio.run_coroutine_threadsafe(work, self._loop)
+            future = asyncio.run_coroutine_threadsafe(work, self._started().loop)
         try:
             return future.result()
         finally:
