@@ -25,6 +25,10 @@ of the third, and would leave one place to get past liars.
 
 **A second review.** No change to the library can close this. A program that only makes 2.4 GB of short-lived arrays, keeps one, and has none of our code, takes 587 MiB with the test's options for the JVM.
 
+**A third review** repeated that control, with 587 MiB, and 71 MiB under `-Xmx128m`. It also tried what had not been: with `System.gc()` after each 100 MB, the program takes 160 MiB. So a library could lower the figure, but only by
+stopping its whole host, for a time that grows with the host's own heap. Nor could it promise that: under `-XX:+DisableExplicitGC` it is 587 MiB again. The argument holds for a promise. What a library can promise is what it keeps, and
+`test_a_follower_passes_the_largest_blocks_beside_liars` holds that to a heap of 128 MiB.
+
 ## Known issue
 
 A Java program that follows the chain can take far more than 512 MiB on a large machine, because its JVM lets garbage pile up, and with the default

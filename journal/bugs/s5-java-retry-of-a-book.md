@@ -1,11 +1,17 @@
 # S5: Java's `Outbox` refuses the retry of a booking whose date has microseconds
 
-State: open
+State: fixed
 
-**Who found it.** The tester of suspected faults. No fix has been tried; what follows is that report.
+**Who found it.** The tester of suspected faults.
 
-- **Class:** other broken promise. **Promise:** it repeats the same envelope for a name (N77).
-- **Trigger and seen:** with microseconds in the date, the booking is `MATCHED`, and its retry throws "holds other entries than these". **Control:** whole milliseconds.
-- **Cause:** in sdk/java, Transaction.java:106 and Outbox.java:161. **Fix:** compare encoded entries.
+**How it showed.** A booking whose date had microseconds, as `Instant.now()` has, was `MATCHED`. Its retry under the same name threw "holds other entries than these".
 
-**Test.** [`s5_java_retry_of_a_book.py`](../../tests/known-bugs/s5_java_retry_of_a_book.py), which is expected to fail.
+**Cause.** The outbox compared Java's objects, and those of the saved envelope had lost the microseconds. A number in quotes, or a proof in capitals, differed likewise.
+
+**Fix.** Rust reads the entries as it does for signing, and compares those.
+
+**Where else.** Python and Rust have no outbox.
+
+**Test.** `anOutboxKnowsItsEntriesAgainAlthoughATimeHasMicroseconds`.
+
+**Cost.** None.

@@ -12,6 +12,9 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
@@ -122,6 +125,16 @@ final class Bridge {
 
   private static void report(Throwable failure) {
     System.getLogger("org.tallyrun").log(Level.ERROR, "an event was not handled", failure);
+  }
+
+  /** Runs tasks in their order, on at most so many threads, which end when they are idle. */
+  static Executor atMost(int threads, String name) {
+    var queue = new LinkedBlockingQueue<Runnable>();
+    var pool =
+        new ThreadPoolExecutor(
+            threads, threads, 5, TimeUnit.SECONDS, queue, task -> daemon(task, name));
+    pool.allowCoreThreadTimeOut(true);
+    return pool;
   }
 
   private static Thread daemon(Runnable task, String name) {

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 
 /**
  * Sends each piece of business at most once, however often the program crashes and asks again.
@@ -34,6 +35,14 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class Outbox implements AutoCloseable {
   /** Opening the lock's file a second time in one process, and closing it, would drop the lock. */
   private static final Set<Path> OPEN_FOLDERS = ConcurrentHashMap.newKeySet();
+
+  /** Each envelope that is being signed takes a thread here, and another for its signer. */
+  private static final int SIGNED_AT_ONCE = 32;
+
+  private final Executor signing = Bridge.atMost(SIGNED_AT_ONCE, "tallyrun-outbox-signing");
+
+  /** For the other steps that wait for the disk. No code of the caller's runs on it. */
+  private final Executor files = Bridge.atMost(1, "tallyrun-outbox-files");
 
   private final Path folder;
   private final Client client;
@@ -109,10 +118,10 @@ public final class Outbox implements AutoCloseable {
             (same, earlier) ->
                 (earlier == null ? CompletableFuture.completedFuture(null) : earlier)
                     .handle((verdict, failure) -> job)
-                    .thenComposeAsync(this::run, Bridge.THREADS)
-                    .thenApply(this::remembered));
+                    .thenComposeAsync(this::run, files)
+                    .thenApplyAsync(this::remembered, files));
     sending.whenComplete((verdict, failure) -> underWay.remove(name, sending));
-    return sending.copy();
+    return sending.whenCompleteAsync((verdict, failure) -> {}, Bridge.THREADS);
   }
 
   /**
@@ -158,7 +167,7 @@ public final class Outbox implements AutoCloseable {
       throw new IllegalArgumentException(
           job.file + " is for another network, where it may have settled: " + saved.network());
     }
-    if (!saved.entries().equals(job.entries)) {
+    if (!saved.hasEntries(job.entries)) {
       throw new IllegalArgumentException(job.file + " holds other entries than these");
     }
     return client
@@ -171,13 +180,15 @@ public final class Outbox implements AutoCloseable {
   }
 
   private CompletableFuture<Verdict> signAndSend(Job job) {
-    return client
-        .sign(job.entries, job.signers)
-        .thenCompose(
-            envelope -> {
-              save(job.file, remembered(envelope));
-              return client.submit(envelope);
-            });
+    return CompletableFuture.supplyAsync(() -> signAndSave(job), signing)
+        .thenCompose(client::submit);
+  }
+
+  private Envelope signAndSave(Job job) {
+    requireOpen();
+    Envelope envelope = client.sign(job.entries, job.signers).join();
+    save(job.file, remembered(envelope));
+    return envelope;
   }
 
   /** Afterwards the file holds the whole of this envelope; after a failure, nothing has left. */

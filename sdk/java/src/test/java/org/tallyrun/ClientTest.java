@@ -14,6 +14,7 @@ import static org.tallyrun.Fixtures.payment;
 import static org.tallyrun.Fixtures.send;
 
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,6 +23,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterAll;
@@ -237,6 +239,60 @@ class ClientTest {
       }
     }
     assertEquals(LongStream.rangeClosed(1, 20).sum(), paidOutOf(client, 124));
+  }
+
+  @Test
+  void anOutboxKnowsItsEntriesAgainAlthoughATimeHasMicroseconds(@TempDir Path folder)
+      throws Exception {
+    Instant date = Instant.ofEpochSecond(Instant.now().getEpochSecond() + 86_400, 123_000);
+    Function<Instant, List<Entry>> booking =
+        time ->
+            List.of(
+                new Transaction.Book(
+                        new AccountId(170),
+                        new AccountId(171),
+                        new AssetId(3),
+                        Amount.of(1),
+                        AssetId.CASH,
+                        Amount.of(5),
+                        time)
+                    .withReference("B"));
+    try (Outbox outbox = Outbox.open(folder, client)) {
+      var first = (Verdict.Certified) outbox.send("B", booking.apply(date), key(100)).join();
+      var retry = (Verdict.Certified) outbox.send("B", booking.apply(date), key(100)).join();
+      assertEquals(first.envelope(), retry.envelope());
+      var other = outbox.send("B", booking.apply(date.plusMillis(1)), key(100));
+      failure(IllegalArgumentException.class, other);
+    }
+  }
+
+  @Test
+  void anOutboxTakesNoThreadForEachPaymentOfABurst(@TempDir Path folder) throws Exception {
+    var threads = ManagementFactory.getThreadMXBean();
+    long before = threads.getTotalStartedThreadCount();
+    Signer slow =
+        new Signer() {
+          @Override
+          public PublicKey publicKey() {
+            return key(72).publicKey();
+          }
+
+          @Override
+          public byte[] sign(byte[] message) throws Exception {
+            Thread.sleep(300);
+            return key(72).sign(message);
+          }
+        };
+    try (Outbox outbox = Outbox.open(folder, client)) {
+      var calls =
+          LongStream.range(0, 300)
+              .mapToObj(n -> outbox.send("P" + n, payment(172, 1), slow))
+              .toList();
+      calls.forEach(call -> assertInstanceOf(Verdict.Certified.class, call.join()));
+    }
+    long started = threads.getTotalStartedThreadCount() - before;
+    assertTrue(started < 200, started + " threads were started");
+    assertEquals(300, paidOutOf(client, 172));
   }
 
   @Test
