@@ -26,7 +26,7 @@ function envelopeLink(id) {
 export async function showLatest() {
   try {
     const latest = (await get("v1/latest")).slice(0, LATEST_ROWS);
-    const none = html("p", { class: "quiet" }, "None since this validator started.");
+    const none = html("p", { class: "quiet" }, "None yet.");
     show($("#latest"), latest.length > 0 ? await transactions(latest) : none);
     $("#pass").hidden = true;
   } catch (error) {

@@ -9,7 +9,7 @@
 //! | `node_status` | `ordering` | `api`, `epochs` |
 //! | `epochs` | `ordering` | `api`, `execute`, `transfer`, `backfill`, `epochs` |
 //! | `releases` | `ordering` | `api` |
-//! | `registry`, `latest` | `execute` | `api` |
+//! | `registry` | `execute` | `api` |
 //! | `snapshot_search` | `transfer` | `api` |
 //!
 //! And these are *meeting places*, where one thread leaves something for another:
@@ -21,6 +21,7 @@
 //! | `execution_queue` | `ordering`: blocks; `api`: reads; `transfer`: a state | `execute` |
 //! | `certification` | `execute`: results; `ordering` and `execute`: certificates | `api`, `transfer` |
 //! | `tickets`, `holds` | `ordering` and `execute`: what became of an envelope | `api` |
+//! | `latest` | `execute`: new transactions; `api`: those of history | `api` |
 //! | `credits`, `rescues` | `execute`: room for a party's admissions, and a standby's | `api` |
 //! | `snapshot_store` | `snapshots` and `transfer`: files | `queries`, `execute` |
 
@@ -86,7 +87,7 @@ pub(crate) fn deal(
     let (pruning_trouble, mending_trouble) = (Writer::default(), Writer::default());
     let registry = Writer::new(Arc::new(Registry::new(&genesis)?));
     let releases = Releases::default();
-    let latest = Writer::<Latest>::default();
+    let latest = Arc::<Mutex<Latest>>::default();
 
     let sigverify = Arc::new(SigVerify::new(&genesis, &config.execution)?);
     let execution_queue = Arc::new(ExecutionQueue::default());
@@ -129,7 +130,7 @@ pub(crate) fn deal(
             holds: holds.clone(),
             credits: credits.clone(),
             rescues: rescues.clone(),
-            latest: latest.reader(),
+            latest: latest.clone(),
             releases: releases.reader(),
             metrics: metrics.clone(),
             stop: stop.clone(),

@@ -40,17 +40,6 @@ pub(crate) async fn appointments(caller: Caller, Query(params): Query<Params>) -
     .await
 }
 
-pub(crate) async fn latest(caller: Caller, Query(params): Query<Params>) -> Reply {
-    let Caller { shared, format, .. } = caller;
-    shared.answering()?;
-    let reached = shared.certification.wait_for(|it| it.executed >= params.min_height);
-    timeout_at(params.timeout_ms.deadline(), reached).await.map_err(|_| late())?;
-    shared.answering()?;
-    let executed = shared.certification.progress().executed;
-    let latest = shared.latest.lock();
-    Ok(stating(executed.max(latest.height()), format.reply(&*latest)))
-}
-
 /// `look` also returns how many bytes it has taken. `reply` gets the time of the state's block.
 pub(super) async fn read<T: Send + 'static>(
     Caller { shared, address, .. }: &Caller,
@@ -74,10 +63,10 @@ fn registry(state: &State) -> (Arc<tallyrun_ledger::Registry>, usize) {
     (state.registry().clone(), 0)
 }
 
-fn stating(height: Height, reply: Response) -> Response {
+pub(super) fn stating(height: Height, reply: Response) -> Response {
     ([(HEIGHT_HEADER, height.0)], reply).into_response()
 }
 
-fn late() -> Problem {
+pub(super) fn late() -> Problem {
     retry(Code::Behind, "no committed state in time", 250)
 }
