@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use tallyrun_protocol::api::Problem;
+use tallyrun_protocol::api::{Code, Problem};
 
 use crate::{
     Failure, ReadError,
@@ -25,6 +25,8 @@ pub(crate) struct OpenQuestions<'a, F> {
     most: usize,
     /// They have refused for good.
     refusals: BTreeMap<usize, Problem>,
+    /// They do not know the reader's key. Each may only be behind, and is asked again, unless all refuse.
+    forbidding: BTreeMap<usize, Problem>,
     undecoded: Undecoded,
     last_failure: Option<Failure>,
     is_settled: bool,
@@ -52,6 +54,7 @@ impl<'a, T, F: Future<Output = Result<T, Failure>>> OpenQuestions<'a, F> {
             open: Vec::new(),
             most,
             refusals: BTreeMap::new(),
+            forbidding: BTreeMap::new(),
             undecoded: Undecoded::default(),
             last_failure: None,
             is_settled: false,
@@ -106,6 +109,7 @@ impl<'a, T, F: Future<Output = Result<T, Failure>>> OpenQuestions<'a, F> {
             Poll::Pending
         })
         .await;
+        self.forbidding.remove(&asked.validator);
         let failure = match answer {
             Ok(answer) => return Ok((asked, Some(answer))),
             Err(failure) => self.last_failure.insert(failure),
@@ -118,16 +122,22 @@ impl<'a, T, F: Future<Output = Result<T, Failure>>> OpenQuestions<'a, F> {
                 return Err(ReadError::LaterProtocol(*later));
             }
             Failure::LaterProtocol(_) => {}
-            Failure::Refused(problem) => match problem.retry_after_ms {
-                Some(pause_ms) => roster.rest(asked.validator, pause_ms, now),
-                None => {
-                    self.refusals.insert(asked.validator, problem.clone());
-                    if self.refusals.len() == self.shared.links.len() {
-                        let reason = commonest(self.refusals.values()).expect("one has refused");
-                        return Err(ReadError::Refused(reason));
+            Failure::Refused(problem) => {
+                if let Some(pause_ms) = problem.retry_after_ms {
+                    roster.rest(asked.validator, pause_ms, now);
+                    if problem.code == Code::Forbidden {
+                        self.forbidding.insert(asked.validator, problem.clone());
                     }
+                } else {
+                    self.refusals.insert(asked.validator, problem.clone());
                 }
-            },
+                let refuses =
+                    |it| self.refusals.contains_key(&it) || self.forbidding.contains_key(&it);
+                if (0..self.shared.links.len()).all(refuses) {
+                    let reason = commonest(self.refusals.values().chain(self.forbidding.values()));
+                    return Err(ReadError::Refused(reason.expect("one has refused")));
+                }
+            }
             _ => roster.blame(asked.validator, Fault::Failed, asked.at_ms, now),
         }
         Ok((asked, None))

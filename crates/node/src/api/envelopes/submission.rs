@@ -1,12 +1,10 @@
 //! One submission, from the envelope to its first answer.
 
-use std::time::Duration;
-
 use tallyrun_protocol::{
     Checkpoint, Envelope, Height,
     api::{Code, Fate, Problem, Wait},
 };
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{timeout, timeout_at};
 
 use super::{
     Inquiry,
@@ -19,13 +17,11 @@ use crate::{
         history::{self, Search},
         ingress::Ingress,
         inspector::Inspector,
+        shared::EXECUTION_PATIENCE,
     },
     certification::Progress,
     clients::problem::{RETRY_MS, retry},
 };
-
-/// How long a submission waits for execution to say what it knows.
-const PATIENCE: Duration = Duration::from_millis(1_500);
 
 /// What the validator is asked to be for an envelope.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -169,9 +165,7 @@ impl Inquiry<'_> {
         ingress.gate.screen(self.caller, envelope).await?;
         let inspected = Inspector::new(self.shared).inspect(envelope);
         if let Err(Problem { code: Code::UnknownSigner | Code::Suspended, .. }) = inspected {
-            let proposed = self.shared.node_status.lock().status.proposed;
-            let executed = self.shared.certification.wait_for(|it| it.executed >= proposed);
-            let _ = timeout_at(self.deadline.min(Instant::now() + PATIENCE), executed).await;
+            self.shared.catch_up_briefly(Height(0), self.deadline).await;
         }
         Ok(())
     }
@@ -207,7 +201,7 @@ impl Inquiry<'_> {
         // A glance spares new envelopes the wait for a commit.
         let seen =
             async { Ok(queue.glance(address, look).await? && queue.read(address, look).await?.0) };
-        timeout(PATIENCE, seen).await.unwrap_or_else(|_| {
+        timeout(EXECUTION_PATIENCE, seen).await.unwrap_or_else(|_| {
             let message = "this validator lacks recent history, and its state is slow to answer";
             Err(retry(Code::CatchingUp, message, RETRY_MS))
         })
