@@ -13,6 +13,8 @@ tests:
       - { series: tallyrun_timeouts_total, values: 3+0x240 }
       - { series: tallyrun_peers, values: 3+0x240 }
       - { series: tallyrun_peers_connected, values: 3+0x240 }
+      - { series: tallyrun_peers_needed, values: 2+0x240 }
+      - { series: tallyrun_observers_connected, values: 1+0x20 0+0x220 }
       - { series: tallyrun_clock_offset_seconds, values: 0.2+0x240 }
       - { series: tallyrun_certificate_expiry_seconds, values: 2000000+0x240 }
       - { series: tallyrun_link_connections_total, values: 1+0x120 2+0x120 }
@@ -51,11 +53,39 @@ tests:
       - { series: 'tallyrun_peers_connected{instance="a"}', values: 66+0x60 }
       - { series: 'tallyrun_peers{instance="b"}', values: 99+0x60 }
       - { series: 'tallyrun_peers_connected{instance="b"}', values: 67+0x60 }
+      - { series: 'tallyrun_peers_needed{instance="a"}', values: 66+0x60 }
+      - { series: 'tallyrun_peers_needed{instance="b"}', values: 66+0x60 }
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 2m
         exp_samples:
           - { labels: '{alertname="TallyrunNoValidatorToSpare", instance="a"}', value: 1 }
+
+  - name: observers stand in for no validator, and count none of their own
+    interval: 5s
+    input_series:
+      - { series: 'tallyrun_peers{instance="beside-observers"}', values: 3+0x60 }
+      - { series: 'tallyrun_peers_connected{instance="beside-observers"}', values: 2+0x60 }
+      - { series: 'tallyrun_peers_needed{instance="beside-observers"}', values: 2+0x60 }
+      - { series: 'tallyrun_observers_connected{instance="beside-observers"}', values: 3+0x60 }
+      - { series: 'tallyrun_peers{instance="observer"}', values: 4+0x60 }
+      - { series: 'tallyrun_peers_connected{instance="observer"}', values: 3+0x60 }
+      - { series: 'tallyrun_peers_needed{instance="observer"}', values: 3+0x60 }
+      - { series: 'tallyrun_observers_connected{instance="observer"}', values: 2+0x60 }
+      - { series: 'tallyrun_peers{instance="observer-of-seven"}', values: 7+0x60 }
+      - { series: 'tallyrun_peers_connected{instance="observer-of-seven"}', values: 6+0x60 }
+      - { series: 'tallyrun_peers_needed{instance="observer-of-seven"}', values: 5+0x60 }
+      - { series: 'tallyrun_observers_connected{instance="observer-of-seven"}', values: 0+0x60 }
+      - { series: 'tallyrun_peers{instance="alone"}', values: 0+0x60 }
+      - { series: 'tallyrun_peers_connected{instance="alone"}', values: 0+0x60 }
+      - { series: 'tallyrun_peers_needed{instance="alone"}', values: 0+0x60 }
+      - { series: 'tallyrun_observers_connected{instance="alone"}', values: 0+0x60 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - { labels: '{alertname="TallyrunNoValidatorToSpare", instance="beside-observers"}', value: 1 }
+          - { labels: '{alertname="TallyrunNoValidatorToSpare", instance="observer"}', value: 1 }
 
   - name: slow links are told from those that only just exceed the setting
     interval: 1m

@@ -53,11 +53,11 @@ groups:
       - alert: TallyrunNoValidatorToSpare
         expr: >-
           tallyrun_peers_connected < tallyrun_peers
-          and tallyrun_peers - tallyrun_peers_connected >= floor(tallyrun_peers / 3)
+          and tallyrun_peers_connected <= tallyrun_peers_needed
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: "{{ $labels.instance }} cannot afford to lose another peer"
+          summary: "{{ $labels.instance }} cannot afford to lose another validator"
           runbook: docs/operating.md#a-stalled-network
 
       - alert: TallyrunUnhealthy
@@ -73,7 +73,7 @@ groups:
         for: 10m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} has no link to {{ $value }} of its peers"
+          summary: "{{ $labels.instance }} has no link to {{ $value }} of the validators"
           runbook: docs/operating.md#a-validator-is-down
 
       - alert: TallyrunBacklog

@@ -1,16 +1,15 @@
 # OP2: `TallyrunNoValidatorToSpare` counts observers as validators
 
-State: open
+State: fixed
 
-**Who found it.** The tester of the operator's tools. No fix has been tried; what follows is that report.
+**Who found it.** The tester of the operator's tools.
 
-- **Class:** other broken promise (a false metric and alert).
-- **Promise:** `tallyrun_peers` is "Other validators in the network", and `tallyrun_peers_connected` says "whether validators are missing" (operating.md#metrics).
-  The critical alert says "cannot afford to lose another peer" (`deploy/alerts.yml:53`).
-- **Trigger:** plain use: any observer. Every newcomer and every removed validator is one.
-- **Seen:** with 4 validators and 3 observers, the alert's expression (evaluated by the script on `/metrics`, not by Prometheus) stays false while a validator is down (peers 6, connected 5). With one observer it is
-  true while only that observer is down (4, 3), which the runbook for leaving brings about. 3 of 3. **Control:** without observers it fires rightly.
-- **Cause:** `crates/node/src/api/metrics.rs:125-126` count all links. Health filters them by `is_validator`.
-- **Fix:** export the validators that are connected and the quorum, and compare those. **Elsewhere:** `TallyrunPeerMissing` and the dashboard use the same series.
+**How it showed.** With 4 validators and 3 observers, the alert stayed silent while a validator was down. With one observer it fired while only that observer was down. 3 of 3.
 
-**Test.** [`op2_alert_counts_observers.py`](../../tests/known-bugs/op2_alert_counts_observers.py), which is expected to fail.
+**Cause.** `tallyrun_peers` and `tallyrun_peers_connected` counted all links.
+
+**Fix.** They count validators, which also mends `TallyrunPeerMissing` and the dashboard. The alert no longer works out a quorum for itself: it compares with `tallyrun_peers_needed`, which is right at an observer too.
+
+**Test.** `the_metrics_of_peers_count_validators_and_observers_apart`, and the cases with observers in `deploy/alerts.test.yml`, which `promtool` runs.
+
+**Cost.** The new rule is silent for a node of 0.4.0, which lacks that series.
