@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use tallyrun_net::is_host_and_port;
 
 use crate::{
@@ -45,6 +45,10 @@ impl Reloader {
             "turning `api.tls` on or off takes a restart"
         );
         let tls = wanted.api.tls.as_ref().map(tls::read).transpose()?;
+        // A start takes such a one, since the network needs the validator's vote all the same.
+        if let Some(trouble) = tls.as_ref().and_then(tls::Certified::trouble) {
+            bail!(trouble);
+        }
 
         *self.tls.lock() = tls;
         (next.api.tls, next.peers.addresses) = (wanted.api.tls.clone(), addresses.clone());

@@ -13,13 +13,33 @@ use rustls::{
 use tokio_rustls::TlsAcceptor;
 use x509_cert::{Certificate, der::Decode};
 
-use crate::setup::{config::Tls, key_path::KeyPath};
+use crate::{
+    runtime::clock,
+    setup::{config::Tls, key_path::KeyPath},
+};
 
 #[derive(Clone)]
 pub(crate) struct Certified {
     pub acceptor: TlsAcceptor,
-    /// When the first certificate of the chain to expire does so, since 1970.
-    pub expiry: Duration,
+    /// When the first certificate of the chain to expire does so, since 1970. None if no date can be read.
+    pub expiry: Option<Duration>,
+    /// When the last to become valid does so.
+    start: Duration,
+}
+
+impl Certified {
+    /// Why clients would not take it now.
+    pub(crate) fn trouble(&self) -> Option<String> {
+        let now = Duration::from_millis(clock::wall().0);
+        if let Some(ago) = self.expiry.and_then(|expiry| now.checked_sub(expiry)) {
+            let ago_s = ago.as_secs();
+            return Some(format!(
+                "the API's certificate expired {ago_s} s ago; renew it, and reload"
+            ));
+        }
+        let wait_s = self.start.checked_sub(now)?.as_secs() + 1;
+        Some(format!("the API's certificate is not valid for another {wait_s} s; check the clock"))
+    }
 }
 
 pub(crate) fn read(Tls { certificate, key }: &Tls) -> Result<Certified> {
@@ -29,7 +49,9 @@ pub(crate) fn read(Tls { certificate, key }: &Tls) -> Result<Certified> {
         anyhow!("cannot read the certificate {certificate_name} ({error}): check `api.tls`")
     })?;
     let parsed = chain.iter().filter_map(|bytes| Certificate::from_der(bytes).ok());
-    let expiry = parsed.map(|one| one.tbs_certificate.validity.not_after.to_unix_duration()).min();
+    let dates = Vec::from_iter(parsed.map(|one| one.tbs_certificate.validity));
+    let start = dates.iter().map(|it| it.not_before.to_unix_duration()).max().unwrap_or_default();
+    let expiry = dates.iter().map(|it| it.not_after.to_unix_duration()).min();
     let key = PrivateKeyDer::from_pem_file(key).map_err(|error| {
         // The parser's own message could quote the secret.
         let reason = if let pem::Error::Io(error) = error {
@@ -49,5 +71,5 @@ pub(crate) fn read(Tls { certificate, key }: &Tls) -> Result<Certified> {
             anyhow!("{certificate_name} and {key_name} are not a pair ({error}): check `api.tls`")
         })?;
     config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
-    Ok(Certified { acceptor: Arc::new(config).into(), expiry: expiry.unwrap_or_default() })
+    Ok(Certified { acceptor: Arc::new(config).into(), expiry, start })
 }
