@@ -134,7 +134,10 @@ async fn a_validator_that_loses_its_vote_calls_nothing_pending() {
     network.until(4, |status| status.epoch.0 == 1).await;
     eventually(async || (fate(&network, 4, &envelope).await == Ok(Fate::Unknown)).then_some(()))
         .await;
-    assert_eq!(network.submit(4, "none", envelope.bytes()).await, Err(Code::NotAValidator));
+    let new = network.payment(2, 110_000);
+    assert_eq!(network.submit(4, "none", new.bytes()).await, Err(Code::NotAValidator));
+    // Its lane would order it if the vote came back.
+    assert_eq!(network.submit(4, "none", envelope.bytes()).await, Ok(Fate::Unknown));
 }
 
 #[tokio::test]

@@ -26,6 +26,8 @@ pub(super) enum Finding {
 pub(super) enum Custody {
     NeverTaken,
     Pending,
+    /// It may still be in the lane, from before a start or the loss of the vote.
+    Dormant,
     /// It has left the lane without a result.
     Dropped,
     ExecutedBeforeRequest,
@@ -51,7 +53,7 @@ pub(super) fn answer(
     may_wait: bool,
 ) -> Answer {
     use Code::CatchingUp;
-    use Custody::{Dropped, ExecutedBeforeRequest, ExecutedSinceRequest, Pending};
+    use Custody::{Dormant, Dropped, ExecutedBeforeRequest, ExecutedSinceRequest, Pending};
     use Finding::{Absent, Present, Withheld};
     let retry_after_ms = refusal.retry_after_ms;
     match (finding, refusal.code, custody) {
@@ -61,6 +63,9 @@ pub(super) fn answer(
             Answer::AwaitCatchingUp
         }
         (_, CatchingUp, ExecutedSinceRequest | Dropped) => Answer::Say(Fate::Unknown),
+        (_, CatchingUp, Dormant) | (Absent { is_lasting: false }, _, Dormant) => {
+            Answer::Say(Fate::Unknown)
+        }
         (Withheld, _, _) => Answer::Refuse { retry_after_ms },
         (Absent { is_lasting: true }, _, _) => Answer::Refuse { retry_after_ms: None },
         (Absent { .. }, _, _) => {
@@ -97,6 +102,9 @@ mod tests {
             (CatchingUp,   Some(100), Withheld, ExecutedSinceRequest,  true,  AwaitCatchingUp),
             (CatchingUp,   Some(100), Withheld, ExecutedBeforeRequest, false, refuse(Some(100))),
             (CatchingUp,   Some(100), Withheld, ExecutedSinceRequest,  false, Say(Fate::Unknown)),
+            (CatchingUp,   Some(100), Withheld, Dormant,               true,  Say(Fate::Unknown)),
+            (QueueFull,    Some(100), for_now,  Dormant,               true,  Say(Fate::Unknown)),
+            (Expired,      Some(100), for_good, Dormant,               true,  refuse(None)),
             (Diverged,     Some(100), Withheld, ExecutedSinceRequest,  true,  refuse(Some(100))),
         ];
         for (code, retry_after_ms, finding, custody, may_wait, expected) in table {

@@ -138,6 +138,8 @@ impl Inquiry<'_> {
     fn custody(&self) -> Custody {
         if self.ticket.is_pending() {
             Custody::Pending
+        } else if self.ticket.is_dormant() {
+            Custody::Dormant
         } else if !self.ticket.was_taken() {
             Custody::NeverTaken
         } else if self.ticket.came_after_execution {
