@@ -1,15 +1,15 @@
 # SR5: One forged group stops a validator's submissions for seconds
 
-State: open
+State: fixed
 
-**Who found it.** The tester of overload. No fix has been tried; what follows is that report.
+**Who found it.** The tester of overload.
 
-- **Class:** security, new with groups.
-- **Promise:** no client can stall a validator (SECURITY.md). Others wait at most for an address's burst of 100 ms (`clients/address.rs:40`). Results take under 2 s (B6).
-- **Trigger:** one group of 256 forged envelopes with 128 signatures each, 3.3 MB. It takes no key where reads are open, and any pass where they are closed. One address can repeat it every 14 s.
-- **Seen:** `sr5-forged-group-stalls-submissions.py`, 6 of 6 requests in two runs: another address's payment took 1.6 to 2.0 s in place of 10 ms. With one API thread `/v1/health` hung as long. With four, payments still did.
-- **Control:** the same forgeries in single requests: 49 ms at worst.
-- **Cause:** `node/src/api/ingress.rs:160` charges in advance, but a debt stops only the next step, and a whole group is one step. `:183` bounds a batch by envelopes and not by signatures, and `:204` then checks 32,768 signatures at four levels in the ingress's only task.
-- **Fix:** bound a batch by its signatures, and let `admit_all` hand over a group in pieces, waiting for the address's debt between them.
+**How it showed.** One group of 256 forged envelopes with 128 signatures each made another address's payment take 1.6 to 2.0 s in place of 10 ms. 6 of 6.
 
-**Test.** [`sr5_forged_group_stalls_submissions.py`](../../tests/known-bugs/sr5_forged_group_stalls_submissions.py), which is expected to fail.
+**Cause.** A debt stops only an address's next step, and a whole group was one step. The ingress bounded a check by envelopes, not by signatures. Parsing the group's 32,000 new keys was one step too.
+
+**Fix.** A group is parsed in lots of 256 KiB, and handed over in lots of 256 signatures. Each lot is a step, so the address pays in between, and others get their turn. Envelopes that leave their convoy together, as overdue holds and repeats do, share the same bound. The ingress gathers by signatures.
+
+**Test.** `test_a_forged_group_is_checked_at_the_pace_of_its_address`, for submissions and for holds.
+
+**Cost.** A group of over 256 signatures takes several turns at the ingress.

@@ -17,9 +17,10 @@ use tallyrun_protocol::{
     api::{Code, Problem, group::Group},
     codec,
 };
-use tokio::time::Instant;
+use tokio::{sync::Semaphore, time::Instant};
 
 use super::{
+    ingress::MAX_SIGNATURES,
     passes,
     reply::{Format, Refusal},
     shared::Shared,
@@ -39,6 +40,8 @@ pub(crate) struct Caller {
     pub pass: Option<HeaderValue>,
     /// For whom the pass vouches, once an admission has needed that.
     pub voucher: OnceLock<Option<Holder>>,
+    /// How many more signatures this request may have at the ingress.
+    pub signatures: Arc<Semaphore>,
 }
 
 impl<S: Sync> FromRequestParts<S> for Caller
@@ -52,7 +55,9 @@ where
             parts.extensions.remove().ok_or_else(|| internal("no address pays for it"))?;
         let format = Format::named_in(&parts.headers, header::ACCEPT);
         let pass = passes::header_in(&parts.headers).cloned();
-        Ok(Self { shared: Arc::from_ref(state), address, format, pass, voucher: OnceLock::new() })
+        let signatures = Arc::new(Semaphore::new(MAX_SIGNATURES));
+        let shared = Arc::from_ref(state);
+        Ok(Self { shared, address, format, pass, voucher: OnceLock::new(), signatures })
     }
 }
 

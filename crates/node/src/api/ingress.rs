@@ -31,7 +31,10 @@ use crate::{
 
 /// A third of a second of the most that a lane takes, since a refusal sets a busy client back for longer.
 const MAX_WAITING: usize = 16_384;
-const MAX_GROUP: usize = 256;
+/// So many are checked together, while all others wait. No request has more than that here at once, so its
+/// address pays for each lot before the next is handed over.
+pub(super) const MAX_SIGNATURES: usize = 256;
+const _: () = assert!(Envelope::MAX_SIGNERS <= MAX_SIGNATURES);
 /// A signature in a group takes a fraction of its time alone. So the next group gets this long to gather, unless
 /// it is full. Only an envelope that closely follows another waits for that.
 const GATHERING: Duration = Duration::from_millis(8);
@@ -62,6 +65,12 @@ struct Request {
     address: Arc<Address>,
     verdicts: oneshot::Sender<Vec<Verdict>>,
     _places: OwnedSemaphorePermit,
+}
+
+impl Request {
+    fn signatures(&self) -> usize {
+        self.submissions.iter().map(|submission| submission.envelope.claims().count()).sum()
+    }
 }
 
 struct Submission {
@@ -95,7 +104,7 @@ impl Ingress {
         self.admit_all(vec![(envelope, ticket)], (purpose, voucher), address).await.remove(0)
     }
 
-    /// The same for several, with a verdict on each.
+    /// The same for several, which have at most [`MAX_SIGNATURES`] together, with a verdict on each.
     pub(crate) async fn admit_all(
         &self,
         envelopes: Vec<(Envelope, Arc<Ticket>)>,
@@ -178,16 +187,16 @@ async fn keep(shared: Arc<Shared>, mut waiting: mpsc::UnboundedReceiver<Request>
         if Instant::now() < next_group {
             tokio::time::sleep_until(next_group.into()).await;
         }
-        let mut size = first.submissions.len();
+        let mut size = first.signatures();
         let mut group = vec![first];
-        while size < MAX_GROUP
+        while size < MAX_SIGNATURES
             && let Ok(request) = waiting.try_recv()
         {
-            size += request.submissions.len();
+            size += request.signatures();
             group.push(request);
         }
         judge(&shared, group, &mut admitted_work);
-        if size < MAX_GROUP {
+        if size < MAX_SIGNATURES {
             next_group = Instant::now() + GATHERING;
         } else {
             tokio::task::yield_now().await;

@@ -21,6 +21,7 @@ use tallyrun_protocol::{
 };
 use tokio::{
     sync::Notify,
+    task::yield_now,
     time::{Instant, timeout_at},
 };
 
@@ -34,7 +35,7 @@ use crate::{
     api::{
         extract::{Caller, malformed},
         history::{self, Search},
-        ingress::Ingress,
+        ingress::{Ingress, MAX_SIGNATURES},
         inspector::Inspector,
     },
     certification::{ExecutedBlock, Place},
@@ -95,9 +96,21 @@ impl Convoy {
 
     async fn go_together<'a>(&'a self, offers: Vec<Offer>, exits: Exits<'a>) {
         let bell = Arc::new(Notify::new());
-        let mut items = self.assemble(offers, &bell, &exits);
+        let numbered = offers.into_iter().zip(0..=u8::MAX);
+        let mut items = Vec::with_capacity(numbered.len());
+        let lots = in_lots(numbered, Envelope::MAX_BYTES, |(offer, _)| offer.envelope.len());
+        for (nth, lot) in lots.into_iter().enumerate() {
+            if nth > 0 {
+                yield_now().await;
+            }
+            items.extend(self.assemble(lot, &bell, &exits));
+        }
         if !self.is_held {
-            items = self.admit(items, &exits).await;
+            for lot in
+                in_lots(items.drain(..), MAX_SIGNATURES, |item| item.envelope.claims().count())
+            {
+                items.extend(self.admit(lot, &exits).await);
+            }
         }
         let first_to_expire = items.iter().min_by_key(|item| item.inquiry.expiry);
         let Some(breaks_up) = first_to_expire.map(|item| item.inquiry.deadline_or_expiry()) else {
@@ -124,7 +137,7 @@ impl Convoy {
     /// Returns the envelopes that can go together. Their holds have begun.
     fn assemble<'a>(
         &'a self,
-        offers: Vec<Offer>,
+        offers: Vec<(Offer, u8)>,
         bell: &Arc<Notify>,
         exits: &Exits<'a>,
     ) -> Vec<Item<'a>> {
@@ -135,7 +148,7 @@ impl Convoy {
             && (!self.is_held || standby::check_load(shared).is_ok());
         let inspector = Inspector::new(shared);
         let mut items = Vec::with_capacity(offers.len());
-        for (Offer { age_ms, envelope }, number) in offers.into_iter().zip(0..=u8::MAX) {
+        for (Offer { age_ms, envelope }, number) in offers {
             let parsed = Envelope::parse(envelope).map_err(malformed);
             let charge = |envelope| Ok((super::hold_parsed(caller, &envelope)?, envelope));
             let (_parsed, envelope) = match parsed.and_then(charge) {
@@ -295,6 +308,29 @@ impl Convoy {
     fn report(&self, report: &Report) {
         report.append_to(&mut self.reports.lock());
     }
+}
+
+/// An address pays after each step, so a step for a group must cost little more than one for the largest
+/// envelope. An item that is heavier than `most` is a lot by itself.
+fn in_lots<T>(
+    items: impl Iterator<Item = T>,
+    most: usize,
+    weight: impl Fn(&T) -> usize,
+) -> Vec<Vec<T>> {
+    let mut lots: Vec<Vec<T>> = Vec::new();
+    let mut total = 0;
+    for item in items {
+        let weight = weight(&item);
+        total += weight;
+        match lots.last_mut() {
+            Some(lot) if total <= most => lot.push(item),
+            _ => {
+                lots.push(vec![item]);
+                total = weight;
+            }
+        }
+    }
+    lots
 }
 
 impl Item<'_> {

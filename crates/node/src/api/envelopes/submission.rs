@@ -222,6 +222,8 @@ impl Inquiry<'_> {
         envelope: &Envelope,
         purpose: Purpose,
     ) -> Result<(), Problem> {
+        // The envelopes that have left a convoy can all come here in one step.
+        let _turn = self.caller.signatures.acquire_many(envelope.claims().count() as u32).await;
         // The pass is checked only for an admission, which few holds come to.
         let voucher = ingress.gate.voucher(self.caller);
         ingress
