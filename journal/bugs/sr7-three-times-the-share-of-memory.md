@@ -1,14 +1,15 @@
 # SR7: A stranger can hold three times its share of memory
 
-State: open
+State: fixed
 
-**Who found it.** The tester of overload. No fix has been tried; what follows is that report.
+**Who found it.** The tester of overload.
 
-- **Class:** other broken promise. It is bounded.
-- **Promise:** one address gets half of `memory_mib`, 128 MiB (operating.md).
-- **Seen:** `sr7-three-times-the-share-of-memory.py`, 2 of 2. Holds of forged envelopes full of `propose` took 350 MiB, and 4,300 inquiries whose reader stops took 396 MiB. With `instruct`, as honest clients send them, it was 256 MiB.
-- **Control:** transfers, and shut windows: 128 and 64 MiB.
-- **Cause:** `node/src/api/envelopes.rs:61` and `api/ingress.rs:159` charge the entries without what they box. `api/guard.rs:113` charges a report of 7 bytes as 7, although it waits as a frame of some 300.
-- **Fix:** charge each transaction's heap, and a fixed amount for each part of a stream.
+**How it showed.** Holds of forged envelopes full of `propose` took 350 MiB, and 4,300 inquiries whose reader stopped took 396 MiB. One address's share is 128.
 
-**Test.** [`sr7_three_times_the_share_of_memory.py`](../../tests/known-bugs/sr7_three_times_the_share_of_memory.py), which is expected to fail.
+**Cause.** Entries were charged without what they box. A report of 7 bytes was charged as 7, although it waits as a frame of several hundred.
+
+**Fix.** `clients/footprint.rs` counts all that a parsed envelope keeps, and does not compile for a new kind of transaction until that is counted. Each part of an answer is charged 1 KiB more. The new test then showed that JSON answers and the metrics kept up to twice their length, which they no longer do.
+
+**Test.** `tests/test_stopped_readers.py`, which has a stranger who stops reading for every path and every kind of group, and fails for a route without one.
+
+**Cost.** An address's share holds about half as many instructions on their way as before.

@@ -27,6 +27,8 @@ use crate::clients::{
 pub(crate) const REQUEST_BYTES: usize = 8 << 10;
 /// What a header takes in a map apart from its text. HTTP/2 can send one in a single byte.
 const HEADER_BYTES: usize = 256;
+/// What a part of a reply takes while it waits to be written, apart from its bytes. A report can have seven.
+const FRAME_BYTES: usize = 1 << 10;
 
 /// Marks a streamed reply for whose parts the client waits as for a whole one, so that it is not idle meanwhile.
 #[derive(Clone)]
@@ -110,7 +112,7 @@ async fn send(
     let creditor = head.extensions.get::<StillOwed>().map(|_| connection.clone());
     let charged = move |bytes: Bytes| -> Result<Bytes, Overdrawn> {
         connection.touch();
-        let _held = (connection.overdraw(bytes.len())?, request.clone());
+        let _held = (connection.overdraw(FRAME_BYTES + bytes.len())?, request.clone());
         Ok(Bytes::from_owner(Unsent { bytes, _held }))
     };
     // A whole reply is in memory already, whether or not the client ever asks for its first byte.

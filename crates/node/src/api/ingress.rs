@@ -24,7 +24,7 @@ use crate::{
         tickets::{Pending, Ticket},
     },
     api::{history::Coverage, inspector::Inspector, passes::Gate, shared::Shared},
-    clients::{address::Address, memory::Held, problem::refuse},
+    clients::{address::Address, footprint, memory::Held, problem::refuse},
     mailbox::Input,
     runtime::clock,
 };
@@ -164,8 +164,7 @@ impl Ingress {
         ticket: Arc<Ticket>,
         address: &Address,
     ) -> Result<Submission, Problem> {
-        let entries = &envelope.content().entries;
-        let _held = address.hold(envelope.bytes().len() + size_of_val(entries.as_slice()))?;
+        let _held = address.hold(envelope.bytes().len() + footprint::of(&envelope))?;
         address.charge(SIGNATURE_TIME * envelope.claims().count() as u32);
         // A pairing would hold up all other submissions, so it waits in the address's own line.
         if envelope.credentials().next().is_some() {

@@ -4,6 +4,7 @@ use std::convert::Infallible;
 
 use axum::{
     Json,
+    body::Bytes,
     extract::FromRequestParts,
     http::{HeaderMap, HeaderName, StatusCode, header, request::Parts},
     response::{IntoResponse, Response},
@@ -14,7 +15,7 @@ use tallyrun_protocol::{
     codec,
 };
 
-use crate::clients::problem::refuse;
+use crate::clients::problem::{internal, refuse};
 
 pub(crate) type Reply = Result<Response, Refusal>;
 
@@ -33,7 +34,12 @@ impl Format {
 
     pub(crate) fn reply(self, body: &impl Serialize) -> Response {
         match self {
-            Self::Json => Json(body).into_response(),
+            Self::Json => {
+                // It is charged by its length, and the buffer in which it has grown can be twice that.
+                let grown = serde_json::to_vec(body).map_err(|error| Refusal(internal(error)));
+                let json = [(header::CONTENT_TYPE, "application/json")];
+                grown.map(|grown| (json, Bytes::copy_from_slice(&grown))).into_response()
+            }
             Self::Binary => codec::encode(body).into_response(),
         }
     }
