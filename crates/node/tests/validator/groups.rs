@@ -147,3 +147,17 @@ async fn a_client_with_more_than_a_group_of_each_gets_every_verdict() {
         assert!(matches!(pair, [Verdict::Certified(_), Verdict::Expired(_)]), "{pair:?}");
     }
 }
+
+#[tokio::test]
+async fn holds_that_have_no_memory_to_go_alone_in_take_turns() {
+    let mut network = Network::lay_out(1);
+    network.config(0).api.limits.memory_mib = 1.try_into().unwrap();
+    network.start_the_rest().await;
+    let envelopes = [(); 200].map(|()| network.payment(1, 100_000));
+    let offers = envelopes.each_ref().map(|envelope| offer(envelope, 0));
+    let said = reports(&network, 0, "submissions?hold=true&timeout_ms=60000", offers).await;
+    let mut taken = Vec::from_iter(said.iter().zip(&envelopes));
+    taken.retain(|(said, _)| **said != [Err(Code::RateLimited)]);
+    assert!(taken.len() > 100);
+    assert!(taken.iter().all(|(said, envelope)| ends_with_result_of(said, envelope)));
+}

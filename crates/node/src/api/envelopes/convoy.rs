@@ -8,8 +8,9 @@ use std::sync::Arc;
 
 use futures::{
     FutureExt, StreamExt,
-    channel::mpsc::{UnboundedSender, unbounded},
+    channel::mpsc::{UnboundedReceiver, UnboundedSender, unbounded},
     future::{OptionFuture, join},
+    stream::FuturesUnordered,
 };
 use parking_lot::Mutex;
 use tallyrun_protocol::{
@@ -85,13 +86,22 @@ impl<'a> Exits<'a> {
 }
 
 impl Convoy {
-    /// With what it takes in the tables of tickets and holds.
-    pub(super) const BYTES_PER_ENVELOPE: usize = size_of::<Item>() + 512;
+    /// What is charged in advance: each envelope's place here and in the tables of tickets and holds, and room
+    /// for one to go alone.
+    pub(super) fn bytes_for(envelopes: usize) -> usize {
+        envelopes * (size_of::<Item>() + 512) + Self::bytes_alone()
+    }
 
-    pub(super) async fn see_through(self: Arc<Self>, offers: Vec<Offer>) {
+    fn bytes_alone() -> usize {
+        fn size_of_future<A, B, C, F>(_: impl FnOnce(A, B, C) -> F) -> usize {
+            size_of::<F>()
+        }
+        size_of_future(Self::finish)
+    }
+
+    pub(super) async fn see_through(self: Arc<Self>, offers: Vec<Offer>, _held: Held) {
         let (exits, leavers) = unbounded();
-        let alone = leavers.for_each_concurrent(None, |(item, exit)| self.go_alone(item, exit));
-        join(self.go_together(offers, Exits(exits)), alone.boxed()).await;
+        join(self.go_together(offers, Exits(exits)), self.let_go_alone(leavers).boxed()).await;
     }
 
     async fn go_together<'a>(&'a self, offers: Vec<Offer>, exits: Exits<'a>) {
@@ -266,12 +276,30 @@ impl Convoy {
         proof.is_some()
     }
 
-    async fn go_alone(&self, item: Item<'_>, exit: Exit) {
-        let number = item.number;
-        let rest = Box::pin(self.finish(item, exit));
-        // It may have been taken, so it cannot be refused for this. An address that is overdrawn is cut off.
-        let _held = self.caller.address.memory.overdraw(size_of_val(&*rest));
-        self.report(&Report::last(number, &rest.await));
+    /// An envelope takes more memory alone. It may have been taken, so it cannot be refused for that. If the
+    /// address has no room, it waits for one that has left before it.
+    async fn let_go_alone<'a>(&'a self, mut leavers: UnboundedReceiver<(Item<'a>, Exit)>) {
+        let mut alone = FuturesUnordered::new();
+        loop {
+            let (item, exit) = tokio::select! {
+                biased;
+                Some(()) = alone.next() => continue,
+                Some(leaver) = leavers.next() => leaver,
+                else => return,
+            };
+            let held = loop {
+                let held = self.caller.address.hold(Self::bytes_alone());
+                if held.is_ok() || alone.next().await.is_none() {
+                    break held.ok();
+                }
+            };
+            let number = item.number;
+            let rest = Box::pin(self.finish(item, exit));
+            alone.push(async move {
+                let _until_the_end = held;
+                self.report(&Report::last(number, &rest.await));
+            });
+        }
     }
 
     /// A receipt, or the news of a rescue, is followed by the result without another request.

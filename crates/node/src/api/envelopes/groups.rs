@@ -32,6 +32,7 @@ use crate::{
         reply::Reply,
     },
     clients::{address::Address, memory::Overdrawn},
+    metrics::ByReason,
 };
 
 /// What a part of an answer takes in its queue, apart from its bytes.
@@ -53,14 +54,14 @@ pub(crate) async fn submit(
     Query(Params { timeout_ms, hold }): Query<Params>,
     Grouped(offers): Grouped<Offer>,
 ) -> Reply {
-    let held = caller.address.hold(offers.len() * Convoy::BYTES_PER_ENVELOPE)?;
+    let held = caller.address.hold(Convoy::bytes_for(offers.len()))?;
+    let limited = caller.shared.metrics.limited.clone();
     let (address, deadline) = (caller.address.clone(), timeout_ms.deadline());
     let convoy =
         Arc::new(Convoy { ingress, caller, deadline, is_held: hold, reports: Mutex::default() });
-    let mut journey = convoy.clone().see_through(offers).boxed().fuse();
+    let mut journey = convoy.clone().see_through(offers, held).boxed().fuse();
     // All that one block has woken leave together.
     let reports = stream::poll_fn(move |context| {
-        let _until_the_end = &held;
         let _ = journey.poll_unpin(context);
         match mem::take(&mut *convoy.reports.lock()) {
             reports if !reports.is_empty() => Poll::Ready(Some(reports)),
@@ -68,7 +69,7 @@ pub(crate) async fn submit(
             _ => Poll::Pending,
         }
     });
-    let mut reports = run_ahead(reports, address);
+    let mut reports = run_ahead(reports, address, limited);
     // The head waits for the first reports, which saves a packet and a wake-up at each end.
     let first = reports.next().await;
     Ok(streaming(stream::iter(first).chain(reports)))
@@ -80,6 +81,7 @@ pub(crate) async fn submit(
 fn run_ahead(
     reports: impl Stream<Item = Vec<u8>> + Send + 'static,
     address: Arc<Address>,
+    limited: ByReason,
 ) -> impl Stream<Item = Part> {
     let (sender, waiting) = unbounded();
     let memory = address.memory.clone();
@@ -88,6 +90,9 @@ fn run_ahead(
         while let Some(bytes) = reports.next().await {
             let charged = memory.overdraw(PART_BYTES + bytes.capacity()).map(|held| (bytes, held));
             let is_overdrawn = charged.is_err();
+            if is_overdrawn {
+                limited.counter("memory_cut_off").inc();
+            }
             if sender.unbounded_send(charged).is_err() || is_overdrawn {
                 break;
             }
@@ -142,8 +147,10 @@ mod tests {
             let _kept = &kept;
             vec![0; 1 << 10]
         });
-        let answer = run_ahead(endless, address.clone());
+        let limited = ByReason::default();
+        let answer = run_ahead(endless, address.clone(), limited.clone());
         freed.await.unwrap_err();
+        assert_eq!(limited.counter("memory_cut_off").get(), 1);
         assert!(address.hold(1).is_err());
         let parts: Vec<_> = answer.collect().await;
         assert!(parts.len() < 1 << 10 && matches!(parts[..], [.., Ok(_), Err(Overdrawn)]));
