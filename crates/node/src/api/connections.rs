@@ -21,6 +21,9 @@ use crate::{
     setup::config::Limits,
 };
 
+/// By default it takes so many addresses to use all connections.
+const USUAL_SHARES: usize = 8;
+
 /// Belongs to the task that accepts. A connection ends when the last reference to it is dropped.
 pub(crate) struct Connections {
     limits: Arc<Limits>,
@@ -65,7 +68,10 @@ impl Connections {
         if room < limits.connections {
             tracing::warn!("the limit on open files leaves room for only {room} clients; raise it");
             limits.connections = room;
+            limits.address_connections = limits.address_connections.min(room / USUAL_SHARES);
         }
+        // Whatever the settings, one address never has them all.
+        limits.address_connections = limits.address_connections.min(limits.connections.div_ceil(2));
         let memory = Memory::new(limits.memory_mib.get().saturating_mul(1 << 20));
         let (open, hosts) = Default::default();
         Self { limits: limits.into(), memory, limited, open, hosts, sweep_at: 0 }
