@@ -2,7 +2,7 @@
 
 use std::iter;
 
-use axum::{body::Body, http::header, response::IntoResponse};
+use axum::{Extension, body::Body, http::header, response::IntoResponse};
 use futures::{TryStreamExt, stream};
 use serde::Deserialize;
 use tallyrun_protocol::{
@@ -14,6 +14,7 @@ use tokio::time::timeout_at;
 
 use super::{
     extract::{Caller, Query, TimeoutMs},
+    guard::StillOwed,
     history,
     json_blocks::JsonBlocks,
     reply::{Format, Reply},
@@ -80,8 +81,8 @@ pub(crate) async fn stream(caller: Caller, Query(params): Query<Params>) -> Repl
         }
     });
     let content_type = if format == Format::Binary { BINARY } else { "application/x-ndjson" };
-    Ok(([(header::CONTENT_TYPE, content_type)], Body::from_stream(pages.try_flatten()))
-        .into_response())
+    let body = Body::from_stream(pages.try_flatten());
+    Ok(([(header::CONTENT_TYPE, content_type)], Extension(StillOwed), body).into_response())
 }
 
 fn check(shared: &Shared, params: &Params) -> Result<(), Problem> {

@@ -5,10 +5,7 @@ use std::{error::Error, net::TcpListener, sync::Arc, time::Duration};
 use anyhow::Result;
 use axum::{Router, body::Body, http::Request};
 use hyper::{body::Incoming, rt::Executor, service::service_fn};
-use hyper_util::{
-    rt::{TokioIo, TokioTimer},
-    server::conn::auto::Builder,
-};
+use hyper_util::{rt::TokioIo, server::conn::auto::Builder};
 use tokio::{
     net::TcpStream,
     runtime,
@@ -18,7 +15,7 @@ use tokio::{
 use super::{
     connections::{Connection, Connections},
     guard,
-    socket::Socket,
+    socket::{self, Socket},
     tls::Certified,
 };
 use crate::{
@@ -32,7 +29,6 @@ use crate::{
 /// Far more than any client of this API needs for a request's line and headers.
 const MAX_HEAD_BYTES: usize = 16 << 10;
 const WINDOW_BYTES: u32 = 8 << 20;
-const PING_PERIOD: Duration = Duration::from_secs(30);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 /// Looking for those who hold too much memory visits every connection, so it is not done more often.
 const SHORTAGE_PAUSE: Duration = Duration::from_millis(50);
@@ -98,8 +94,6 @@ fn http(connection: &Arc<Connection>) -> Builder<Paced> {
     let mut http = Builder::new(Paced(connection.clone()));
     http.http1().header_read_timeout(None).max_buf_size(4 * MAX_HEAD_BYTES);
     http.http2()
-        .timer(TokioTimer::new())
-        .keep_alive_interval(PING_PERIOD)
         .max_header_list_size(MAX_HEAD_BYTES as u32)
         .max_concurrent_streams(u32::try_from(max_requests).unwrap_or(u32::MAX))
         .max_pending_accept_reset_streams(max_requests)
@@ -157,13 +151,14 @@ impl Server {
         socket: TcpStream,
         connection: Arc<Connection>,
     ) -> Result<(), Box<dyn Error + Send + Sync>> {
-        socket.set_nodelay(true)?;
+        socket::configure(&socket, connection.limits.patience())?;
         let (http, router) = (http(&connection), self.router.clone());
+        let client = connection.clone();
         let service = service_fn(move |request: Request<Incoming>| {
-            guard::serve(router.clone(), connection.clone(), request.map(Body::new))
+            guard::serve(router.clone(), client.clone(), request.map(Body::new))
         });
         let tls = self.tls.lock().clone();
-        Socket::lend(socket, |socket| async move {
+        Socket::lend(socket, connection, |socket| async move {
             match tls {
                 Some(tls) => {
                     let socket = tls.acceptor.accept(socket).await?;

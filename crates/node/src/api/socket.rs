@@ -3,6 +3,8 @@
 //! A request is charged when the library hands it over, and a reply's body until it is written. That
 //! leaves two gaps. Given the chance, the library decodes all the requests that have arrived before
 //! it hands over the first; and it queues replies that have no body without limit.
+//!
+//! The socket also sees what the library does not: that a long answer is still leaving.
 
 use std::{
     future::poll_fn,
@@ -13,13 +15,24 @@ use std::{
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
     task::{Context, Poll, ready},
+    time::Duration,
 };
 
+use socket2::{SockRef, TcpKeepalive};
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     net::TcpStream,
 };
 
+use super::connections::Connection;
+
+/// A client that takes so much within `slow_client_ms` is not idle.
+const FLOW_BYTES: usize = 16 << 10;
+/// The system would take megabytes ahead of a slow client, and ask for more only when a third of them had left.
+#[cfg(target_os = "linux")]
+const MAX_UNSENT_BYTES: u32 = 256 << 10;
+/// A client whose machine has gone is found by TCP's probes. HTTP/2's pings would wait behind a long answer.
+const PROBE_PERIOD: Duration = Duration::from_secs(20);
 /// After this much the task yields, and what was read is handed over and paid for.
 const STEP_BYTES: usize = 16 << 10;
 
@@ -28,6 +41,9 @@ pub(crate) struct Socket {
     read_in_this_step: Arc<AtomicUsize>,
     /// Nothing is read from a client that is not reading itself.
     is_write_blocked: bool,
+    connection: Arc<Connection>,
+    /// Since the connection was last told.
+    written: usize,
 }
 
 impl Socket {
@@ -35,10 +51,13 @@ impl Socket {
     /// the socket itself cannot see: within one step, the library tries again after every request.
     pub(crate) async fn lend<F: Future>(
         stream: TcpStream,
+        connection: Arc<Connection>,
         serve: impl FnOnce(Self) -> F,
     ) -> F::Output {
         let read = Arc::new(AtomicUsize::new(0));
-        let socket = Self { stream, read_in_this_step: read.clone(), is_write_blocked: false };
+        let read_in_this_step = read.clone();
+        let socket =
+            Self { stream, read_in_this_step, is_write_blocked: false, connection, written: 0 };
         let mut serving = pin!(serve(socket));
         poll_fn(|context| {
             read.store(0, Relaxed);
@@ -46,6 +65,19 @@ impl Socket {
         })
         .await
     }
+}
+
+pub(crate) fn configure(stream: &TcpStream, patience: Duration) -> io::Result<()> {
+    let socket = SockRef::from(stream);
+    let probes = TcpKeepalive::new().with_time(PROBE_PERIOD).with_interval(PROBE_PERIOD);
+    socket.set_tcp_keepalive(&probes)?;
+    // A system that lacks these still serves its clients.
+    #[cfg(target_os = "linux")]
+    {
+        socket.set_tcp_user_timeout(Some(patience.max(PROBE_PERIOD) + PROBE_PERIOD)).ok();
+        socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES).ok();
+    }
+    stream.set_nodelay(true)
 }
 
 impl AsyncRead for Socket {
@@ -88,6 +120,13 @@ impl AsyncWrite for Socket {
             context.waker().wake_by_ref();
         }
         self.is_write_blocked = written.is_pending();
+        if let Poll::Ready(Ok(bytes)) = written {
+            self.written += bytes;
+        }
+        if self.written >= FLOW_BYTES {
+            self.written = 0;
+            self.connection.touch();
+        }
         written
     }
 

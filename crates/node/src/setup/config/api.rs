@@ -63,7 +63,7 @@ pub struct Limits {
     pub memory_mib: NonZeroUsize,
     /// At this many, a new connection takes the place of the one that has been idle longest.
     pub connections: usize,
-    /// How long a client may take to send a request or to take an answer, and may stay idle.
+    /// How long a client may take to send a request or to take more of an answer, and may stay idle.
     pub slow_client_ms: u64,
     pub address_connections: usize,
     /// The processor time that one address may use on the API's threads, and as much again on those
