@@ -51,7 +51,12 @@ impl Content {
         BatchBody::ENVELOPE_WORK + signers as u64 * SIGNATURE + transactions.sum::<u64>()
     }
 
-    /// The part of that which no quota counts.
+    /// The part of its `time` that its transactions take, in payments.
+    pub(crate) fn payments_in(&self, time: u64) -> u64 {
+        (time - BatchBody::ENVELOPE_WORK - self.signers.len() as u64 * SIGNATURE) / PAYMENT
+    }
+
+    /// The part of its time which no quota counts.
     pub(crate) fn uncharged_time(&self) -> u64 {
         ROOM_FOR_ENDINGS * self.instructions()
     }

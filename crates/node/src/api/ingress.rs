@@ -271,8 +271,7 @@ fn check_room(
 }
 
 fn load_of(envelope: &Envelope, asker: Asker) -> Load {
-    let transactions = envelope.content().entries.len() as u64;
-    Load { party: asker, work: envelope.work(), transactions }
+    Load { party: asker, work: envelope.work(), transactions: envelope.weight_in_payments() }
 }
 
 fn count(shared: &Shared, refusal: Refusal) -> Problem {
@@ -288,4 +287,26 @@ pub(super) async fn check_alone(envelope: &Envelope, address: &Address) -> Resul
 
 fn forged() -> Problem {
     refuse(Code::BadSignature, "a signature or a proof of possession does not verify")
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+    use tallyrun_protocol::{Digest, Entry, SecretKey, Timestamp};
+
+    use super::*;
+
+    #[test]
+    fn a_settle_weighs_on_execution_by_its_legs() {
+        let weight = |transaction, count| {
+            let entries = vec![Entry::new(serde_json::from_value(transaction).unwrap()); count];
+            let key = SecretKey::from_seed([1; 32]);
+            let envelope = Envelope::sign(Digest::ZERO, Timestamp(0), 0, entries, &[&key]);
+            load_of(&envelope.unwrap(), Asker::party(0)).transactions
+        };
+        let leg = |nth: u32| json!({ "obligation": Digest::of("leg", &nth), "part": "0" });
+        let settle = json!({ "settle": { "legs": Vec::from_iter((0..1_000).map(leg)) } });
+        let payment = json!({ "transfer": { "from": 1, "to": 2, "asset": 0, "quantity": "1" } });
+        assert_eq!([weight(payment, 1_000), weight(settle, 1)], [1_000, 16_000]);
+    }
 }
