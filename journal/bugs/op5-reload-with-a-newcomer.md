@@ -1,13 +1,15 @@
 # OP5: Once a newcomer is in `peers.addresses`, SIGHUP reloads nothing
 
-State: open
+State: fixed
 
-**Who found it.** The tester of the operator's tools. No fix has been tried; what follows is that report.
+**Who found it.** The tester of the operator's tools.
 
-- **Class:** other broken promise.
-- **Promise:** the list has every founder "and then any who have joined … SIGHUP reloads them" (the config's template; installing.md; N126).
-- **Trigger and seen:** add the newcomer's address, and send SIGHUP: `cannot reload … must keep its 4 entries`. A renewed certificate is refused with it until a restart, and only the log says so.
-  4 of 4. **Control:** it reloads.
-- **Cause:** `crates/node/src/reload.rs:38`. **Fix:** ask only for as many entries as there are founders, as `Identity::links` does.
+**How it showed.** With a newcomer's address added, SIGHUP logged `cannot reload … must keep its 4 entries`, and took no renewed certificate either. 4 of 4.
 
-**Test.** [`op5_reload_with_a_newcomer.py`](../../tests/known-bugs/op5_reload_with_a_newcomer.py), which is expected to fail.
+**Cause.** A reload had a rule of its own for the length of the list.
+
+**Fix.** A start and a reload share one rule: an entry for each founder. A node that is still waiting for its seat takes new addresses on SIGHUP too.
+
+**Test.** `a_reload_takes_the_addresses_of_newcomers_and_needs_those_of_the_founders`.
+
+**Cost.** None.

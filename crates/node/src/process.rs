@@ -42,7 +42,7 @@ fn run_until_stopped(read_config: impl Fn() -> Result<Config>, hooks: Hooks) -> 
         let (terminate, interrupt) = (SignalKind::terminate(), SignalKind::interrupt());
         (signal(terminate)?, signal(interrupt)?, signal(SignalKind::hangup())?)
     };
-    let config = read_config()?;
+    let mut config = read_config()?;
     log::start(&config.log)?;
     abort_on_panic();
     raise_file_limit();
@@ -61,6 +61,14 @@ fn run_until_stopped(read_config: impl Fn() -> Result<Config>, hooks: Hooks) -> 
                 _ = terminate.recv() => true,
                 _ = interrupt.recv() => true,
                 () = sleep(SEAT_RETRY) => false,
+                // It may be waiting for just these.
+                _ = hangup.recv() => {
+                    match read_config() {
+                        Ok(new) => config.peers.addresses = new.peers.addresses,
+                        Err(error) => tracing::error!("cannot reload, so nothing has changed: {error:#}"),
+                    }
+                    false
+                }
             }
         });
         if is_stopped {

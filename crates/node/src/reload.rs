@@ -4,38 +4,40 @@ use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
 use tallyrun_net::is_host_and_port;
+use tallyrun_protocol::Genesis;
 
 use crate::{
     api::tls,
     mailbox::{Input, Mailbox},
     runtime::published::Writer,
-    setup::config::Config,
+    setup::{config::Config, identity},
 };
 
 pub(crate) struct Reloader {
     /// What is in effect.
     pub config: Writer<Arc<Config>>,
     pub ordering: Mailbox,
+    genesis: Arc<Genesis>,
     /// For clients' next connections. Those that are open keep the certificate that they saw.
     pub tls: Writer<Option<tls::Certified>>,
 }
 
 impl Reloader {
-    pub(crate) fn new(config: Config, ordering: Mailbox) -> Result<Self> {
+    pub(crate) fn new(config: Config, genesis: Arc<Genesis>, ordering: Mailbox) -> Result<Self> {
         if config.api.tls.is_none() && config.api.urls.iter().any(|url| url.starts_with("https:")) {
             tracing::warn!(
                 "`api.urls` has an https URL but `api.tls` is off, so members fail unless a proxy adds TLS"
             );
         }
         let tls = Writer::new(config.api.tls.as_ref().map(tls::read).transpose()?);
-        Ok(Self { config: Writer::new(config.into()), ordering, tls })
+        Ok(Self { config: Writer::new(config.into()), ordering, genesis, tls })
     }
 
     /// Takes all that can be reloaded from `wanted`, or fails and changes nothing.
     pub(crate) fn reload(&mut self, wanted: &Config) -> Result<()> {
         let mut next = Config::clone(&self.config.lock());
-        let (addresses, count) = (&wanted.peers.addresses, next.peers.addresses.len());
-        ensure!(addresses.len() == count, "`peers.addresses` must keep its {count} entries");
+        let addresses = &wanted.peers.addresses;
+        identity::check_addresses(wanted, &self.genesis)?;
         for address in addresses {
             ensure!(is_host_and_port(address), "write the address {address:?} as host:port");
         }

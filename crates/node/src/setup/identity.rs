@@ -124,12 +124,8 @@ impl Identity {
         config: &Config,
         epoch: &EpochRecord,
     ) -> Result<tallyrun_net::Config> {
-        let (addresses, founders) = (&config.peers.addresses, self.genesis.validators.len());
-        ensure!(
-            addresses.len() >= founders,
-            "`peers.addresses` has {} entries; give one for each of the genesis's {founders} validators",
-            addresses.len(),
-        );
+        check_addresses(config, &self.genesis)?;
+        let addresses = &config.peers.addresses;
         let development = config.development;
         ensure!(
             self.genesis.is_development() || development.delays == DelayProfile::None,
@@ -197,6 +193,17 @@ impl Identity {
         let mut seats = epochs.committees().iter().flat_map(|it| it.record().occupied());
         seats.find(|(_, seat)| held.contains(&seat.identity_key)).map(|(id, _)| id)
     }
+}
+
+/// Those who have joined need none there, since the ledger has theirs.
+pub(crate) fn check_addresses(config: &Config, genesis: &Genesis) -> Result<()> {
+    let (addresses, founders) = (&config.peers.addresses, genesis.validators.len());
+    ensure!(
+        addresses.len() >= founders,
+        "`peers.addresses` has {} entries; give one for each of the genesis's {founders} validators",
+        addresses.len(),
+    );
+    Ok(())
 }
 
 /// Whether the config's trusted checkpoint is the known end of this epoch, or of a later one.
