@@ -1,13 +1,15 @@
 # OP6: The runbook for a second chain leaves a packaged validator unable to start
 
-State: open
+State: fixed
 
-**Who found it.** The tester of the operator's tools. No fix has been tried; what follows is that report.
+**Who found it.** The tester of the operator's tools.
 
-- **Class:** other broken promise (a runbook)., which needs root and copies the package's owners and modes.
-- **Promise:** "Move both the data folder and the proofs away, and start it once more" (backups.md#a-second-chain; also `crates/node/src/setup/identity.rs:69`).
-- **Trigger and seen:** that step. The start fails with `cannot keep the proofs of epochs … Permission denied`, which does name the remedy. 3 of 3. **Control:** with only the data moved, it recovers.
-- **Cause:** only `deploy/debian/postinst:8` can make that folder, since `/etc/tallyrun` is root's (`crates/node/src/setup/key_epochs.rs:74`).
-- **Fix:** say to move the folder's *files*. **Elsewhere:** in the container and on Kubernetes the folder is a mount point.
+**How it showed.** After "move both the data folder and the proofs away", the start failed with `cannot keep the proofs of epochs … Permission denied`. 3 of 3.
 
-**Test.** [`op6_proofs_moved_away.py`](../../tests/known-bugs/op6_proofs_moved_away.py), which is expected to fail.
+**Cause.** Only the package's script can make that folder, since `/etc/tallyrun` is root's. In the container and on Kubernetes it is a mount point.
+
+**Fix.** The runbook and the validator's message say to empty the two folders, and to leave them in place.
+
+**Test.** `test_a_packaged_validator_starts_after_the_runbook_for_a_second_chain`, with the package's owners and modes.
+
+**Cost.** None.

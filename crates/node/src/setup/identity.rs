@@ -66,7 +66,7 @@ impl Identity {
             if let Some(end) = epochs.ends().find(|end| trusted.check_end(end).is_err()) {
                 bail!(
                     "epoch {} did not end as this node remembers, if the trusted checkpoint is right; \
-                     move {} and {} away, and start again",
+                     move away all that is in {} and in {}, leave the two folders in place, and start again",
                     end.epoch,
                     config.data.display(),
                     config.key_epochs().display()
