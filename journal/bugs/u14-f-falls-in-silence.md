@@ -1,11 +1,19 @@
 # U14: Two removals in a row lower f without `--allow-lower-f`
 
-State: open
+State: fixed
 
-**Who found it.** The tester of suspected faults. No fix has been tried; what follows is that report.
+**Who found it.** The tester of suspected faults.
 
-- **Class:** security. **Promise:** N120; epochs.md advises waiting between them.
-- **Trigger and seen:** two `govern change-validators --remove` in a row take eight validators to six, and f from 2 to 1, with no word. **Control:** after the epoch's end the second is refused.
-- **Cause:** cli/src/tolerance.rs:38 compares with the present epoch. **Fix:** refuse while a change is decided and not yet in force.
+**How it showed.** Two `govern change-validators --remove` in a row took eight validators to six, and f from 2 to 1, with no word.
 
-**Test.** [`u14_f_falls_in_silence.py`](../../tests/known-bugs/u14_f_falls_in_silence.py), which is expected to fail.
+**Cause.** Each was compared with the present epoch, in which the first had not taken effect.
+
+**Fix.** The guard reads proven checkpoints until one is a notice later than the first and says that no change is due. All that was decided is then in force. Asking a validator for the next epoch's draft would be quicker, but that would be one validator's word, and 0.4.0 has no such read.
+
+`sign` had none of the other guards: of proofs of keys, development keys, twin motions, a validator's next key and `set-clock`. Both now call `guards::check`.
+
+Two governors who complete two removals in the same instant still pass. Only the ledger could refuse that.
+
+**Test.** `a_second_removal_is_judged_after_the_first_is_in_force` and `a_draft_passes_the_guards_of_the_command_that_could_have_written_it`.
+
+**Cost.** A removal without the flag takes a second longer.

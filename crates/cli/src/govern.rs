@@ -13,8 +13,8 @@ use anyhow::{Context, Result, ensure};
 use clap::{Subcommand, builder::TypedValueParser};
 use tallyrun_client::{Failure, Verdict};
 use tallyrun_protocol::{
-    AccountId, Credentials, Decision, Envelope, Genesis, MotionId, Parameters, PartyName,
-    ProvenKey, PublicKey, Quotas, Reconfiguration, Role, Timestamp, Transaction, ValidatorId,
+    Credentials, Decision, Envelope, Genesis, MotionId, Parameters, PartyName, ProvenKey,
+    PublicKey, Quotas, Reconfiguration, Role, Transaction, ValidatorId,
 };
 use tokio::time::{Instant, sleep};
 
@@ -245,34 +245,6 @@ pub(crate) async fn declare(declarations: &[Envelope], session: &Session) -> Res
         );
     }
     Ok(())
-}
-
-/// How far past the latest block the governors may set the clock. While block time stands still and they
-/// gather their approvals, true time gains on it.
-const CLOCK_SLACK_MS: u64 = 3_600_000;
-
-/// The proven block time, if this sets the clock. Such an envelope must be dated by the chain, since by
-/// a true clock it would have expired.
-pub(crate) async fn time_for_setting_the_clock(
-    transaction: &Transaction,
-    session: &Session,
-) -> Result<Option<Timestamp>> {
-    let (Transaction::Propose { decision } | Transaction::Approve { decision, .. }) = transaction
-    else {
-        return Ok(None);
-    };
-    let Decision::Reconfigure { change: Reconfiguration::SetClock { ahead_ms } } = **decision
-    else {
-        return Ok(None);
-    };
-    let time = session.account(AccountId(0)).await?.proof.checkpoint().time;
-    let gap_ms = time.since(tallyrun_client::now());
-    ensure!(
-        ahead_ms <= gap_ms.saturating_add(CLOCK_SLACK_MS),
-        "block time is only {} s ahead of this machine's clock, and this would move it on for good",
-        gap_ms / 1_000
-    );
-    Ok(Some(time))
 }
 
 pub(crate) fn describe(decision: &Decision, assets: &Assets) -> String {

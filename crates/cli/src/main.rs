@@ -16,6 +16,7 @@ mod epoch;
 mod export;
 mod files;
 mod govern;
+mod guards;
 mod instructions;
 mod iso;
 mod key;

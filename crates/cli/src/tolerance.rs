@@ -2,12 +2,18 @@
 //!
 //! If those who lose their votes are honest, the liars keep theirs, and more than the new f can fork the chain.
 
+use std::time::Duration;
+
 use anyhow::{Result, ensure};
+use tallyrun_ledger::NOTICE_MS;
 use tallyrun_protocol::{
     AccountId, Decision, EpochRecord, Reconfiguration, SeatStatus, Transaction, ValidatorId,
 };
+use tokio::time::{Instant, sleep};
 
 use crate::{output, session::Session};
+
+const PAUSE: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 pub(crate) struct Consent {
@@ -28,8 +34,7 @@ impl Consent {
         if changes.is_empty() {
             return Ok(());
         }
-        // A proven read brings the present epoch, which may have fewer validators than the remembered one.
-        if let Err(error) = session.account(AccountId(0)).await {
+        if let Err(error) = self.learn_the_validators(session).await {
             let unknown = "this may lower f, and the present validators are not known";
             ensure!(self.allow_lower_f, "{unknown} ({error:#}); try again, or add --allow-lower-f");
             output::note(unknown);
@@ -51,6 +56,25 @@ impl Consent {
                  change or before it, or add --allow-lower-f"
             );
             output::note(fall);
+        }
+        Ok(())
+    }
+
+    /// A proven read brings the present epoch. But a change that is decided shows in checkpoints only
+    /// after its notice, so this reads on until all that was decided by the first read is in force.
+    async fn learn_the_validators(&self, session: &Session) -> Result<()> {
+        let read = async || anyhow::Ok(*session.account(AccountId(0)).await?.proof.checkpoint());
+        let mut latest = read().await?;
+        // Whoever has agreed to a fall need not wait, and may be expelling a thief.
+        if self.allow_lower_f {
+            return Ok(());
+        }
+        let noticed = latest.time + NOTICE_MS;
+        let deadline = Instant::now() + Duration::from_millis(NOTICE_MS) + session.timeout;
+        while latest.time < noticed || latest.ending || latest.next_epoch.is_some() {
+            ensure!(Instant::now() < deadline, "an earlier change may not be in force yet");
+            sleep(PAUSE).await;
+            latest = read().await?;
         }
         Ok(())
     }

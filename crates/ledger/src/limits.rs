@@ -17,7 +17,7 @@ pub(crate) const UPKEEP_WORK_PER_DAY: u64 = 4 << 20;
 
 /// From the opening of a draft until the epoch may end. A validator that is to leave takes no more
 /// envelopes meanwhile, so that those which it has taken are ordered while it still has a lane.
-pub(crate) const NOTICE_MS: u64 = 1_000;
+pub const NOTICE_MS: u64 = 1_000;
 /// Each new epoch costs everybody a pause, and every node and client a proof for ever. So a seat has
 /// only this many replacements of its credentials in hand, enough for a move that goes wrong twice
 /// and a leak. It regains one in each period, and must leave a gap between two.

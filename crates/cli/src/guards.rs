@@ -1,0 +1,93 @@
+//! What is checked before a change of keys or a governors' decision is signed, whether it is written out on
+//! the command line or comes in a draft.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use tallyrun_node::genesis_file::development_keys;
+use tallyrun_protocol::{
+    AccountId, Decision, Motion, PublicKey, Reconfiguration, Timestamp, Transaction, ValidatorId,
+};
+
+use crate::session::Session;
+
+/// Returns the block time by which its envelope must be dated, if this machine's clock will not do. With
+/// `is_unchecked`, no validator is asked for its keys.
+pub(crate) async fn check(
+    transaction: &Transaction,
+    is_unchecked: bool,
+    session: &Session,
+) -> Result<Option<Timestamp>> {
+    for (new, usage) in transaction.new_keys() {
+        ensure!(
+            new.holds(session.network.network, usage),
+            "the proof is not for this key, purpose and network; see `tallyrun keys`"
+        );
+        ensure!(
+            session.genesis.is_development() || development_keys().all(|known| known != new.key),
+            "everybody knows this development key; make a real one with `tallyrun keys new`"
+        );
+    }
+    match transaction {
+        Transaction::Propose { decision } => refuse_a_twin(decision, session).await?,
+        Transaction::ReplaceCredentials { validator, credentials } if !is_unchecked => {
+            check_next_key(*validator, credentials.identity.key, session).await?;
+        }
+        _ => {}
+    }
+    time_for_setting_the_clock(transaction, session).await
+}
+
+/// A governor who forgets `--motion` would open a second motion, and neither would pass.
+async fn refuse_a_twin(decision: &Decision, session: &Session) -> Result<()> {
+    // A draft can be written without a network, so this does not wait for long.
+    let listed =
+        session.client.list("/v1/motions", session.timeout.min(Duration::from_secs(5))).await;
+    let open: Vec<Motion> = listed.map(|listed| listed.list).unwrap_or_default();
+    if let Some(Motion { id, .. }) = open.iter().find(|motion| motion.decision == *decision) {
+        bail!("motion {id} already proposes this; to approve it, add `--motion {id}`");
+    }
+    Ok(())
+}
+
+/// A validator that cannot read the key which its seat is given drops out.
+async fn check_next_key(seat: ValidatorId, key: PublicKey, session: &Session) -> Result<()> {
+    let cannot_ask = || format!("cannot ask validator {seat} for its keys; or give --unchecked");
+    session.network.validators.get(seat.index()).with_context(cannot_ask)?;
+    let answer = session.client.unverified(seat.index(), "/v1/keys", session.timeout).await;
+    let readable: Vec<PublicKey> = serde_json::from_slice(&answer.with_context(cannot_ask)?)?;
+    ensure!(
+        readable.contains(&key),
+        "validator {seat} cannot read the key {key}; put it beside the present one, with `.next` \
+         added to that name, and with the same owner, group and mode"
+    );
+    Ok(())
+}
+
+/// How far past the latest block the governors may set the clock. While block time stands still and they
+/// gather their approvals, true time gains on it.
+const CLOCK_SLACK_MS: u64 = 3_600_000;
+
+/// The proven block time, if this sets the clock. Such an envelope must be dated by the chain, since by
+/// a true clock it would have expired.
+async fn time_for_setting_the_clock(
+    transaction: &Transaction,
+    session: &Session,
+) -> Result<Option<Timestamp>> {
+    let (Transaction::Propose { decision } | Transaction::Approve { decision, .. }) = transaction
+    else {
+        return Ok(None);
+    };
+    let Decision::Reconfigure { change: Reconfiguration::SetClock { ahead_ms } } = **decision
+    else {
+        return Ok(None);
+    };
+    let time = session.account(AccountId(0)).await?.proof.checkpoint().time;
+    let gap_ms = time.since(tallyrun_client::now());
+    ensure!(
+        ahead_ms <= gap_ms.saturating_add(CLOCK_SLACK_MS),
+        "block time is only {} s ahead of this machine's clock, and this would move it on for good",
+        gap_ms / 1_000
+    );
+    Ok(Some(time))
+}
