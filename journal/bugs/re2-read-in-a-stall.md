@@ -1,15 +1,17 @@
 # RE2: With `execute_on = "commit"`, reads can fail during a stall
 
-State: open
+State: fixed
 
-**Who found it.** The tester of the clients' record. No fix has been tried; what follows is that report.
+**Who found it.** The tester of the clients' record.
 
-- **Class:** other broken promise.
-- **Promise:** docs/integrating.md:118, docs/python.md:201 and `--help`: "To read while the network is stalled, raise `--max-age`". P3: reads fail "unless the caller allows more". By docs/operating.md:109 the setting costs only a message delay.
-- **Trigger:** that documented setting, and f+1 validators that stop.
-- **Seen:** 5 of 6 stalls. `tallyrun account 121 --max-age 1h` fails. Every running validator answers `behind`, even for `min_height=0`, although it has a certified state one height lower.
-- **Control:** with `"vote"`, 5 of 5 reads succeed.
-- **Cause:** `crates/node/src/api/accounts.rs:67-68` reads only the last committed state, and waits for a certificate that cannot come without a quorum.
-- **Fix:** keep what undoes the committed blocks that are not certified yet, and prove against the last certified state once that wait passes `READ_PATIENCE`. `/v1/assets` and every list in the SDKs (`client/src/lists.rs`, `have_proven`) rest on the same read.
+**How it showed.** With that setting and two of four validators stopped, `tallyrun account 121 --max-age 1h` failed in 5 of 6 stalls. Every running validator answered `behind`.
 
-**Test.** [`re2_read_in_a_stall.py`](../../tests/known-bugs/re2_read_in_a_stall.py), which is expected to fail.
+**Cause.** A read was proven in the last committed state, and waited for a certificate that could not come. The default setting has the same hole if a stall begins while execution lags.
+
+**Fix.** A committed block keeps its undo record until it is certified. Once no block has committed for a second, a read whose `min_height` allows it takes those blocks back, looks, and executes them again. Lists are read there too, since a client proves a list's height.
+
+The state could have stayed at the earlier height until the next block, which would spare repeated work. But every other task would then have to remember to come forward first. So the way back is part of the one call, and the readers' addresses pay for it.
+
+**Test.** `reads_go_on_when_a_stall_leaves_committed_blocks_without_a_certificate`, under both settings.
+
+**Cost.** Undo records live until the certificate: at most 64 blocks, and 8 MiB of work after the first. If more than that is uncertified when the stall begins, or a full snapshot has begun at an uncertified height, that validator still answers `behind`.

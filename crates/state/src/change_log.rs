@@ -28,11 +28,12 @@ pub(crate) struct Changes {
 
 impl State {
     /// From now on it logs what the blocks above `height` write, and forgets what those up to there wrote.
-    /// At the first call that must be the current height. Later it can be any committed one since.
+    /// At the first call that must be the current height. Later it can be any committed one since. If a block up to there
+    /// is undone, that same block must be executed again.
     pub fn log_changes_above(&mut self, height: Height) {
         let since = self.checkpoint.height;
         let log = self.change_log.get_or_insert(ChangeLog { since, blocks: VecDeque::new() });
-        assert!(log.since <= height && height + self.tentative.len() as u64 <= since);
+        assert!(log.since <= height && height <= since);
         log.blocks.drain(..height.since(log.since) as usize);
         log.since = height;
     }

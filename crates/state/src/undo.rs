@@ -37,6 +37,7 @@ impl State {
             change_log,
         } = self;
         let before = tentative.pop_back().expect("a block is tentative");
+        // The log is empty if this block has already gone into a delta.
         if let Some(log) = change_log {
             log.blocks.pop_back();
         }

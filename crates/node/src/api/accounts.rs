@@ -6,14 +6,14 @@ use tallyrun_protocol::{
     api::{Code, Problem},
 };
 use tallyrun_state::State;
-use tokio::time::timeout_at;
+use tokio::time::{sleep, timeout_at};
 
 use super::{
     extract::{Caller, Path, Query, TimeoutMs},
     history,
     reply::Reply,
 };
-use crate::clients::problem::retry;
+use crate::{clients::problem::retry, execution::queue::READ_PATIENCE};
 
 #[derive(Default, Deserialize)]
 #[serde(default)]
@@ -62,9 +62,29 @@ async fn certified<T: Send + 'static>(
 ) -> Result<(T, CheckpointProof), Problem> {
     let Caller { shared, address, .. } = caller;
     shared.answering()?;
+    let look = || shared.execution_queue.read(address, min_height, read);
+    // If the chain stalls before that state is certified, another look is shown an earlier one.
+    let after_a_stall = async {
+        loop {
+            let executed = shared.certification.progress().executed;
+            sleep(READ_PATIENCE).await;
+            if shared.certification.progress().executed == executed
+                && let Ok(earlier) = look().await
+                && earlier.2.is_certified()
+            {
+                return earlier;
+            }
+        }
+    };
     let proven = async {
         shared.certification.wait_for(|progress| progress.executed >= min_height).await;
-        let (found, _held, block) = shared.execution_queue.read(address, read).await?;
+        let latest = look().await?;
+        let latest_block = latest.2.clone();
+        let (found, _held, block) = tokio::select! {
+            biased;
+            _ = latest_block.proof() => latest,
+            earlier = after_a_stall => earlier,
+        };
         Ok((found, history::proof(caller, &block).await?))
     };
     let proven = timeout_at(timeout_ms.deadline(), proven).await;

@@ -50,7 +50,7 @@ pub(super) async fn read<T: Send + 'static>(
     shared.answering()?;
     let read = async {
         shared.certification.wait_for(|progress| progress.executed >= min_height).await;
-        shared.execution_queue.read(address, look).await
+        shared.execution_queue.read(address, min_height, look).await
     };
     let (found, _held, block) =
         timeout_at(timeout_ms.deadline(), read).await.map_err(|_| late())??;

@@ -126,6 +126,11 @@ impl Address {
         self.proving.spend(move || self.proving.debt().is_none().then(proof))
     }
 
+    /// Charges time that the execution thread has spent in order to prove for this address.
+    pub(crate) fn charge_proving(&self, time: Duration) {
+        self.proving.charge(time);
+    }
+
     pub(crate) fn hold(&self, bytes: usize) -> Result<Held, Problem> {
         self.memory.hold(bytes)
     }

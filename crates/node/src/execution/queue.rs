@@ -27,12 +27,15 @@ const MAX_READS_PER_TURN: usize = 4_096;
 const READ_BYTES: usize = 2 << 10;
 /// A block commits within two message delays of its execution, unless the chain has stalled. Taking a
 /// slow chain for a stalled one costs only a second execution.
-const READ_PATIENCE: Duration = Duration::from_secs(1);
+pub(crate) const READ_PATIENCE: Duration = Duration::from_secs(1);
 
 /// A read that is dropped unanswered is asked again, if its client is still there.
 pub(crate) struct Read {
     /// Whether tentative blocks must be undone for it.
     pub committed_only: bool,
+    /// It may be shown a state as early as this, if the chain stands still and no later one is certified.
+    pub min_height: Height,
+    pub payer: Arc<Address>,
     pub answer: Box<Answer>,
 }
 
@@ -40,7 +43,7 @@ pub(crate) struct Read {
 type Answer = dyn FnOnce(&State, Shown) -> usize + Send;
 
 /// The block after which a state was read. It comes only if that block commits.
-type Shown = watch::Receiver<Option<Arc<ExecutedBlock>>>;
+pub(crate) type Shown = watch::Receiver<Option<Arc<ExecutedBlock>>>;
 
 #[derive(Default)]
 pub(crate) struct ExecutionQueue {
@@ -149,14 +152,18 @@ impl ExecutionQueue {
     ///
     /// It looks at the state as it is, and what it finds stays here until that block has committed. If
     /// the block is undone or takes too long, it looks again without tentative blocks.
+    ///
+    /// In a stall it is the latest certified block instead, unless that is below `min_height`.
     pub(crate) async fn read<T: Send + 'static>(
         &self,
         address: &Arc<Address>,
+        min_height: Height,
         look: impl Fn(&State) -> (T, usize) + Copy + Send + 'static,
     ) -> Result<(T, Held, Arc<ExecutedBlock>), Problem> {
         let mut committed_only = false;
         loop {
-            let (found, held, mut block) = self.look(address, look, committed_only).await?;
+            let (found, held, mut block) =
+                self.look(address, look, committed_only, min_height).await?;
             let committed = timeout(READ_PATIENCE, block.wait_for(Option::is_some)).await;
             if let Some(block) = committed.ok().and_then(|block| block.ok()?.clone()) {
                 return Ok((found, held, block));
@@ -171,7 +178,7 @@ impl ExecutionQueue {
         address: &Arc<Address>,
         look: impl Fn(&State) -> (T, usize) + Copy + Send + 'static,
     ) -> Result<T, Problem> {
-        Ok(self.look(address, look, false).await?.0)
+        Ok(self.look(address, look, false, Height(u64::MAX)).await?.0)
     }
 
     async fn look<T: Send + 'static>(
@@ -179,6 +186,7 @@ impl ExecutionQueue {
         address: &Arc<Address>,
         look: impl Fn(&State) -> (T, usize) + Copy + Send + 'static,
         committed_only: bool,
+        min_height: Height,
     ) -> Result<(T, Held, Shown), Problem> {
         loop {
             address.wait_until_it_may_prove().await;
@@ -196,7 +204,7 @@ impl ExecutionQueue {
                 });
                 copied.unwrap_or(0)
             });
-            self.ask(Read { committed_only, answer });
+            self.ask(Read { committed_only, min_height, payer: address.clone(), answer });
             if let Ok(replied) = replied.await {
                 return replied;
             }

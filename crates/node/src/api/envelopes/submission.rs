@@ -200,9 +200,11 @@ impl Inquiry<'_> {
         }
         let (queue, address) = (&self.shared.execution_queue, &self.caller.address);
         let look = move |state: &tallyrun_state::State| (state.has_seen(id, expiry), 0);
+        let executed = self.shared.certification.progress().executed;
         // A glance spares new envelopes the wait for a commit.
-        let seen =
-            async { Ok(queue.glance(address, look).await? && queue.read(address, look).await?.0) };
+        let seen = async {
+            Ok(queue.glance(address, look).await? && queue.read(address, executed, look).await?.0)
+        };
         timeout(EXECUTION_PATIENCE, seen).await.unwrap_or_else(|_| {
             let message = "this validator lacks recent history, and its state is slow to answer";
             Err(retry(Code::CatchingUp, message, RETRY_MS))
