@@ -1,12 +1,14 @@
 //! Where the handles and the hub meet: frames on their way out and in, and the state of each link.
 //! Nothing here does I/O, so the one lock is only ever held briefly.
 
+use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use rustix::io::Errno;
 use tallyrun_protocol::{SecretKey, Urgency, ValidatorId};
 use tokio::sync::Notify;
 
@@ -99,6 +101,18 @@ impl Exchange {
 
     pub(crate) fn peer(&mut self, id: ValidatorId) -> &mut Peer {
         &mut self.peers[id.index()]
+    }
+
+    /// Of a socket's errors, only that of a packet which is too long says more than a loss does.
+    pub(crate) fn note_error(&mut self, id: ValidatorId, error: &io::Error) {
+        if Errno::from_io_error(error) == Some(Errno::MSGSIZE) {
+            let status = &mut self.peer(id).status;
+            let is_news = status.path_trouble().is_none();
+            status.last_too_long = Some(Instant::now());
+            if is_news {
+                tracing::warn!(peer = id.0, reason = status.path_trouble(), "a link loses packets");
+            }
+        }
     }
 
     pub(crate) fn enqueue(

@@ -8,6 +8,9 @@ pub struct LinkStatus {
     pub connected: bool,
     /// Why they have not, once that has lasted long enough to mean something.
     pub trouble: Option<Trouble>,
+    /// When the system, or a router on the way, last said that a packet to the peer was too long. Short
+    /// packets can keep such a link up. Anybody can pose as a router, so this is only for the operator.
+    pub last_too_long: Option<Instant>,
     /// When a datagram last came from the peer.
     pub last_heard: Option<Instant>,
     /// The smoothed round trip, injected delay included. It is `None` until the first connection,
@@ -46,6 +49,14 @@ pub struct LinkStatus {
     pub queued_bytes: u64,
     /// How long a new prompt frame would wait to be sent.
     pub wait: Duration,
+}
+
+impl LinkStatus {
+    /// Advice to the operator, if the path has lately not taken a packet for its length.
+    pub fn path_trouble(&self) -> Option<&'static str> {
+        let is_recent = self.last_too_long?.elapsed() < Duration::from_secs(30);
+        is_recent.then_some("packets are too long for the path, which must carry 1,280 bytes (MTU)")
+    }
 }
 
 /// How well a validator's links keep up with what it sends to everybody. It is what they have in
