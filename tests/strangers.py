@@ -4,6 +4,7 @@ They speak HTTP/2 by hand, because no library would misbehave as they do. Each g
 stopped, and connects again whenever it is cut off.
 """
 
+import collections
 import contextlib
 import itertools
 import multiprocessing
@@ -18,6 +19,7 @@ import tallyrun as t
 
 DATA, HEADERS, RESET, SETTINGS, WINDOW_UPDATE = 0, 1, 3, 4, 8
 END_STREAM, END_HEADERS = 1, 4
+FRAME_BYTES, STREAM_WINDOW = 16_384, 65_535
 
 
 def frame(kind: int, flags: int, stream: int, body: bytes) -> bytes:
@@ -32,6 +34,26 @@ def post(path: str) -> bytes:
     return b"\x83" + get(path)[1:] + b"\x0f\x10\x18application/octet-stream"
 
 
+def number(value: int) -> bytes:
+    return bytes([value]) if value < 128 else bytes([value & 127 | 128]) + number(value >> 7)
+
+
+def group(envelopes: list[bytes]) -> bytes:
+    offers = (number(0) + number(len(envelope)) + envelope for envelope in envelopes)
+    return number(len(envelopes)) + b"".join(offers)
+
+
+def forgeries(genesis: t.Genesis, transactions: list, signers: int = 1) -> Iterator[bytes]:
+    """Envelopes in the parties' names, with signatures that take a full check."""
+    keys = tuple(party.key for party in genesis.parties[:signers])
+    signatures = tuple(t.SecretKey.development(0).sign(os.urandom(32)) for _ in keys)
+    entries = tuple(t.Entry("", False, transaction) for transaction in transactions)
+    first = 1 << 60
+    content = t.Content(genesis.network, int(time.time() * 1e3) + 110_000, first, keys, entries)
+    model = bytes(t.Envelope(content, signatures))
+    return (model.replace(number(first), number(nonce), 1) for nonce in itertools.count(first))
+
+
 class Connection:
     def __init__(self, url: str, address: str, reply_window: int, *, reads: bool = True) -> None:
         port = int(url.rpartition(":")[2])
@@ -39,6 +61,8 @@ class Connection:
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self.streams = itertools.count(1, 2)
         self.window, self.answered, self.is_open = 65_535, 0, True
+        self.sent, self.granted = 0, collections.Counter()
+        self.reads = reads
         self.send(
             b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n",
             frame(SETTINGS, 0, 0, struct.pack(">HI", 4, reply_window)),
@@ -55,6 +79,20 @@ class Connection:
         self.send(*(frame(HEADERS, END_HEADERS | flags, stream, head) for stream in streams))
         return streams
 
+    def ask(self, path: str, body: bytes | None = None) -> None:
+        """One whole request. A body waits for the connection's window and the stream's."""
+        if body is None:
+            self.request(get(path), 1)
+            return
+        [stream] = self.request(post(path), 1, flags=0)
+        for start in range(0, len(body), FRAME_BYTES):
+            part = body[start : start + FRAME_BYTES]
+            end = start + len(part)
+            self.sent += len(part)
+            self.wait_until(lambda: self.sent <= self.window)
+            self.wait_until(lambda end=end: end <= STREAM_WINDOW + self.granted[stream])
+            self.send(frame(DATA, END_STREAM * (end == len(body)), stream, part))
+
     def wait_until(self, condition: Callable[[], bool]) -> None:
         while not condition():
             if not self.is_open:
@@ -63,12 +101,14 @@ class Connection:
 
     def _listen(self) -> None:
         with contextlib.suppress(OSError), self.socket.makefile("rb") as frames:
-            while len(header := frames.read(9)) == 9:
+            while self.reads and len(header := frames.read(9)) == 9:
                 word, _, stream = struct.unpack(">IBI", header)
                 body, kind = frames.read(word >> 8), word & 255
                 self.answered += kind == HEADERS
                 if kind == WINDOW_UPDATE and stream == 0:
                     self.window += int.from_bytes(body, "big")
+                elif kind == WINDOW_UPDATE:
+                    self.granted[stream] += int.from_bytes(body, "big")
         self.is_open = False
 
 
@@ -109,11 +149,7 @@ def forge(url: str, address: str, genesis: t.Genesis, path: str = "/v1/envelopes
 
     It opens all its requests first, in case the validator judges an address only at that moment.
     """
-    signers = tuple(party.key for party in genesis.parties[:128])
-    signatures = tuple(t.SecretKey.development(0).sign(os.urandom(32)) for _ in signers)
-    entries = (t.Entry("", False, t.Transfer(0, 1, 0, 1)),)
-    content = t.Content(genesis.network, int(time.time() * 1e3) + 110_000, 0, signers, entries)
-    body = bytes(t.Envelope(content, signatures))
+    body = next(forgeries(genesis, [t.Transfer(0, 1, 0, 1)], signers=128))
     connection = Connection(url, address, reply_window=65_535)
     streams = connection.request(post(path), 3_000, flags=0)
     time.sleep(0.5)

@@ -5,6 +5,7 @@ The tests judge what the validator spent, which a busy machine does not inflate.
 """
 
 import asyncio
+import itertools
 import os
 import time
 from pathlib import Path
@@ -35,14 +36,15 @@ def peak_mib(pid: int) -> int:
     return int(Path(f"/proc/{pid}/status").read_text().partition("VmHWM:")[2].split()[0]) >> 10
 
 
-def cores_used(pid: int, seconds: float) -> float:
-    def spent() -> float:
-        fields = Path(f"/proc/{pid}/stat").read_text().split()
-        return (int(fields[13]) + int(fields[14])) / os.sysconf("SC_CLK_TCK")
+def spent(pid: int) -> float:
+    fields = Path(f"/proc/{pid}/stat").read_text().split()
+    return (int(fields[13]) + int(fields[14])) / os.sysconf("SC_CLK_TCK")
 
-    before, began = spent(), time.monotonic()
+
+def cores_used(pid: int, seconds: float) -> float:
+    before, began = spent(pid), time.monotonic()
     time.sleep(seconds)
-    return (spent() - before) / (time.monotonic() - began)
+    return (spent(pid) - before) / (time.monotonic() - began)
 
 
 def watch_memory(pids: list[int], idle: list[int], seconds: float) -> int:
@@ -117,6 +119,28 @@ def test_forgeries_with_many_signers_take_a_share_of_a_core(lone, seconds, attac
         # Holds are checked only once they are overdue, which a busy machine may put off.
         eventually(lambda: refused[attack] in lone.text(0, "/metrics"))
         assert cores_used(lone.pids[0], 2) - idle < 0.45
+
+
+@pytest.mark.parametrize(
+    ("hold", "refused"),
+    [("false", 'refusals_total{code="bad_signature"}'), ("true", 'holds_total{end="refused"}')],
+    ids=["submissions", "holds"],
+)
+def test_a_forged_group_is_checked_at_the_pace_of_its_address(lone, hold, refused):
+    lone.kill(0)
+    lone.start(0, api={"limits": {"address_cpu_ms_per_second": 80}})
+    lone.wait_until_healthy(0)
+    forgeries = strangers.forgeries(lone.genesis, [t.Transfer(0, 1, 0, 1)], signers=128)
+    body = strangers.group(list(itertools.islice(forgeries, 256)))
+    idle = cores_used(lone.pids[0], 0.5)
+    stranger = strangers.Connection(lone.urls[0], "127.0.0.4", reply_window=1 << 20)
+    before, began = spent(lone.pids[0]), time.monotonic()
+    stranger.ask(f"/v1/submissions?hold={hold}&timeout_ms=60000", body)
+    for _ in range(80):
+        time.sleep(0.05)
+        used = spent(lone.pids[0]) - before
+        assert used < 0.35 + (0.1 + idle) * (time.monotonic() - began)
+    eventually(lambda: refused in lone.text(0, "/metrics"))
 
 
 async def honest_waits(network: Devnet, seconds: int) -> list[float]:

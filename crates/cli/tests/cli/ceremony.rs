@@ -228,3 +228,24 @@ fn every_commented_setting_in_the_config_exists() {
     shell.write("config.toml", &Vec::from_iter(lines).join("\n"));
     tallyrun_node::Config::read(&shell.path("config.toml")).unwrap();
 }
+
+#[test]
+fn a_config_listens_on_ipv6_where_an_address_needs_that() {
+    let shell = Shell::new();
+    let [alder, ..] = prepare(&shell);
+    shell.ok("keys new elm.key --validator");
+    let describe = "genesis describe --key elm.key --network-name harbour --name elm \
+                    --peer [fd77::1]:7640 --api https://[fd77::1]:8640";
+    shell.write("elm.json", &shell.ok(describe));
+    shell.ok(&format!("{ASSEMBLE} --out net --validators alder.json elm.json"));
+    let hosts = |key: &str| {
+        let config = shell.ok(&format!("config --key {key} --balances balances.csv"));
+        let listens = config.lines().filter_map(|line| line.strip_prefix("listen = \""));
+        Vec::from_iter(listens.map(|address| address.rsplit_once(':').unwrap().0.to_owned()))
+    };
+    assert_eq!(hosts("elm.key"), ["[::]", "[::]"]);
+    assert_eq!(hosts(alder.path("validator.key").to_str().unwrap()), ["127.0.0.1"; 2]);
+    shell.ok("keys new fir.key --validator");
+    let newcomer = "fir.key --peer 192.0.2.1:7640 --api https://192.0.2.1:8640";
+    assert_eq!(hosts(newcomer), ["[::]", "0.0.0.0"]);
+}

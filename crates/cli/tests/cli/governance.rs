@@ -1,5 +1,5 @@
-use serde_json::json;
-use tallyrun_protocol::development;
+use serde_json::{Value, json};
+use tallyrun_protocol::{ProvenKey, Reconfiguration, development};
 
 use crate::shell::Shell;
 
@@ -69,4 +69,43 @@ fn a_change_that_lowers_f_says_so_and_needs_a_flag() {
 
     let done = shell.run("govern change-validators --remove 3 --allow-lower-f");
     assert!(done.status.success() && String::from_utf8(done.stderr).unwrap().contains(fall));
+}
+
+#[test]
+fn a_second_removal_is_judged_after_the_first_is_in_force() {
+    let shell = Shell::new();
+    let _devnet = shell.devnet("--validators 8");
+    shell.ok("govern change-validators --remove 7");
+    shell.fails("govern change-validators --remove 6", "from 2 (of 7 validators) to 1 (of 6");
+}
+
+#[test]
+fn a_draft_passes_the_guards_of_the_command_that_could_have_written_it() {
+    let shell = Shell::new();
+    let _validators = crate::ceremony::found(&shell);
+    let clerk = shell.ok("keys show clerk.key");
+    shell.ok(&format!("govern suspend 1 --key chair.key --cosigner {clerk} --draft d"));
+    shell.ok("govern suspend 0 --key chair.key");
+    shell.ok("keys new known.key --development 1");
+    let admission = |proof: &str| {
+        let key: ProvenKey =
+            shell.ok(&format!("keys prove known.key {proof}")).trim().parse().unwrap();
+        json!({ "admit_party": { "name": "newcomer", "role": "member", "key": key } })
+    };
+    let change = Reconfiguration::SetClock { ahead_ms: 86_400_000 };
+    for (decision, reason) in [
+        (json!({ "reconfigure": { "change": change } }), "would move it on for good"),
+        (admission("--admission member"), "everybody knows this development key"),
+        (admission("--governor"), "the proof is not for this key"),
+        (json!({ "suspend": { "party": 0 } }), "already proposes this"),
+    ] {
+        let mut draft: Value = serde_json::from_str(&shell.read("d")).unwrap();
+        draft["content"]["entries"][0]["transaction"]["propose"]["decision"] = decision;
+        draft["signatures"] = json!([null, null]);
+        shell.write("altered", &draft.to_string());
+        let id = shell.json_with(6, "sign altered")["id"].take();
+        let said =
+            shell.expect(1, &format!("sign altered --id {} --key clerk.key", id.as_str().unwrap()));
+        assert!(said.contains(reason), "{said}");
+    }
 }

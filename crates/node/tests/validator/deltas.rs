@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// The first snapshot stays the only one.
-fn only_deltas() -> History {
+pub(crate) fn only_deltas() -> History {
     History {
         snapshot_period_ms: (1 << 60).try_into().unwrap(),
         delta_period_ms: 300.try_into().unwrap(),
@@ -33,7 +33,7 @@ fn deltas(data: &Path) -> Vec<(Height, PathBuf)> {
 }
 
 /// Pays 1, and waits until these validators have that in a delta.
-async fn pay_into_a_delta(network: &mut Network, validators: &[usize]) -> Height {
+pub(crate) async fn pay_into_a_delta(network: &mut Network, validators: &[usize]) -> Height {
     for &validator in validators {
         snapshot_above(network, validator, Height(0)).await;
     }

@@ -168,6 +168,34 @@ async fn restricted_reads_need_a_good_pass() {
 }
 
 #[tokio::test]
+async fn a_new_key_is_not_refused_for_good_by_a_validator_that_is_behind() {
+    let mut network = Network::lay_out(4);
+    network.config(3).api.readers = Readers::Parties;
+    let brake = crate::refusals::start_with_a_brake(&mut network, 3);
+    network.start_the_rest().await;
+    let (id, party) = (network.layout.genesis.network(), PartyId(7));
+    let new = SecretKey::from_seed([7; 32]);
+    let key = ProvenKey::new(id, KeyUse::Signing { party }, &new).into();
+    let rotation =
+        network.sign([Transaction::RotateKey { party, key }], &development::party_key(party));
+    let held = brake.lock_arc();
+    let height = network.settle(0, &rotation).await.height();
+
+    let pass = Pass::sign(id, &new, client::now() + 600_000, "");
+    let head = |min_height| {
+        format!("GET /v1/accounts/1?min_height={min_height} HTTP/1.0\r\nauthorization: {pass}")
+    };
+    for (min_height, code) in [(0, Code::Forbidden), (height.0, Code::Behind)] {
+        let (_, body) = network.exchange(3, &head(min_height), &[]).await;
+        let problem: Problem = serde_json::from_str(&body).unwrap();
+        assert!(problem.code == code && problem.retry_after_ms.is_some(), "{problem:?}");
+    }
+    drop(held);
+    network.until(3, |status| status.executed >= height).await;
+    assert!(network.exchange(3, &head(height.0), &[]).await.0);
+}
+
+#[tokio::test]
 async fn a_stream_ends_with_its_pass_or_with_the_key_of_its_pass() {
     let network = running_with(|api| api.readers = Readers::Parties).await;
     let (id, party) = (network.layout.genesis.network(), PartyId(7));

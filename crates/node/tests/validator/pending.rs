@@ -38,7 +38,7 @@ async fn fate(network: &Network, validator: usize, envelope: &Envelope) -> Resul
 }
 
 /// Validator 3 lacks the history in which the envelope settled.
-async fn settled_in_a_gap() -> (Network, Envelope) {
+pub(crate) async fn settled_in_a_gap() -> (Network, Envelope) {
     let mut network = running(frequent()).await;
     network.stop(3);
     while network.settle(0, &network.payment(1, 100_000)).await.height() < Height(30) {}

@@ -1,6 +1,6 @@
 //! Settings that change while a validator runs.
 
-use std::fs;
+use std::{fs, time::Duration};
 
 use tallyrun_client::{self as client, Client, Verifier};
 use tallyrun_node::{config::Tls, ports};
@@ -73,4 +73,54 @@ async fn peers_follow_a_validator_that_has_moved_and_keep_their_other_links() {
     network.settle(3, &network.payment(1, 60_000)).await;
     let (_, metrics) = network.exchange(0, "GET /metrics HTTP/1.0", &[]).await;
     assert!(metrics.contains("tallyrun_peer_connections_total 4\n"), "{metrics}");
+}
+
+#[tokio::test]
+async fn a_reload_takes_the_addresses_of_newcomers_and_needs_those_of_the_founders() {
+    let mut network = Network::running(1).await;
+    let newcomer = format!("127.0.0.1:{}", ports::reserve(1).unwrap()[0]);
+    network.config(0).peers.addresses.push(newcomer);
+    network.reload(0).unwrap();
+    network.config(0).peers.addresses.pop();
+    network.reload(0).unwrap();
+    network.config(0).peers.addresses.pop();
+    assert!(network.reload(0).unwrap_err().to_string().contains("give one for each"));
+    network.settle(0, &network.payment(1, 60_000)).await;
+}
+
+/// Only a client that connected in time can still ask for its health.
+#[tokio::test]
+async fn a_certificate_outside_its_dates_fails_health_and_is_not_reloaded() {
+    let mut network = Network::lay_out(1);
+    let dir = network.layout.validators[0].dir.clone();
+    let tls = Tls { certificate: dir.join("api.crt"), key: dir.join("api.key") };
+    let key = rcgen::KeyPair::generate().unwrap();
+    fs::write(&tls.key, key.serialize_pem()).unwrap();
+    let issue = |from_s: u64, until_s: u64| {
+        let now = rcgen::date_time_ymd(1970, 1, 1) + Duration::from_millis(client::now().0);
+        let mut terms = rcgen::CertificateParams::new(["localhost".to_owned()]).unwrap();
+        terms.not_before = now + Duration::from_secs(from_s);
+        terms.not_after = now + Duration::from_secs(until_s);
+        fs::write(&tls.certificate, terms.self_signed(&key).unwrap().pem()).unwrap();
+    };
+    issue(0, 600);
+    network.config(0).api.tls = Some(tls.clone());
+    network.start(0, Default::default());
+    let port = network.config(0).api.listen.port();
+    let mut config = client::Config::new([format!("https://localhost:{port}")]);
+    config.authorities = Some(tls.certificate.clone());
+    let client = Client::new(Verifier::new(&network.layout.genesis).unwrap(), config).unwrap();
+    let trouble = async || client.status(0, PATIENCE).await.unwrap().health.reason;
+    let healthy = async || trouble().await.is_none().then_some(());
+    eventually(healthy).await;
+
+    issue(0, 3);
+    network.reload(0).unwrap();
+    eventually(async || trouble().await.filter(|it| it.contains("certificate expired"))).await;
+    assert!(network.reload(0).unwrap_err().to_string().contains("certificate expired"));
+    issue(300, 600);
+    assert!(network.reload(0).unwrap_err().to_string().contains("not valid for another"));
+    issue(0, 600);
+    network.reload(0).unwrap();
+    eventually(healthy).await;
 }
