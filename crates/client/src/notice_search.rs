@@ -1,0 +1,75 @@
+//! Finds where a member's notices reach a height or a time.
+
+use std::{collections::HashSet, ops::Range, time::Duration};
+
+use tallyrun_protocol::{
+    Checkpoint, PartyId,
+    api::{Code, PartyStatus, Problem},
+};
+
+use crate::{Client, Failure, ReadError, locks::Mutex, read::OPEN_PAGES};
+
+/// Some of a member's notices, up to its newest. That there is no newer one is a validator's word.
+pub struct NoticeSpan {
+    pub numbers: Range<u64>,
+    /// False if the notice before them has been pruned, so that it may belong to them too.
+    pub is_whole: bool,
+}
+
+impl Client {
+    /// The notices from the first block on that `is_reached` holds for. It searches back from the newest, since
+    /// validators may have pruned the oldest. `within` is for each read.
+    pub async fn notices_since(
+        &self,
+        member: PartyId,
+        is_reached: impl Fn(&Checkpoint) -> bool,
+        within: Duration,
+    ) -> Result<NoticeSpan, ReadError> {
+        let parties = self.list::<Vec<PartyStatus>>("/v1/parties", within).await?.list;
+        let count = parties.get(member.0 as usize).map_or(0, |party| party.notices);
+        let mut candidates = 0..count;
+        let mut step = 1;
+        let mut is_whole = true;
+        while !candidates.is_empty() {
+            let middle = candidates.start.midpoint(candidates.end);
+            let probe = candidates.end.saturating_sub(step).max(middle);
+            let block = self.block_of_notice(member, probe, within).await?;
+            if block.as_ref().is_some_and(&is_reached) {
+                candidates.end = probe;
+                step = step.saturating_mul(2);
+            } else {
+                candidates.start = probe + 1;
+                is_whole = block.is_some();
+            }
+        }
+        Ok(NoticeSpan { numbers: candidates.end..count, is_whole })
+    }
+
+    /// Nothing, if so many have pruned it that the others may all be down.
+    async fn block_of_notice(
+        &self,
+        member: PartyId,
+        number: u64,
+        within: Duration,
+    ) -> Result<Option<Checkpoint>, ReadError> {
+        let enough = self.validators() - (self.validators() - 1) / 3;
+        let have_pruned = &Mutex::new(HashSet::new());
+        let ask = |validator| async move {
+            match self.ask_notices(validator, member, number).await {
+                Ok(notices) => {
+                    let message = format!("notice {number} is not certified yet");
+                    let behind = Problem { code: Code::Behind, message, retry_after_ms: Some(0) };
+                    let first = notices.first().ok_or(Failure::Refused(behind))?;
+                    Ok(Some(*first.proof.checkpoint()))
+                }
+                Err(Failure::Refused(problem)) if problem.code == Code::Pruned => {
+                    let mut have_pruned = have_pruned.lock();
+                    have_pruned.insert(validator);
+                    (have_pruned.len() >= enough).then_some(None).ok_or(Failure::Refused(problem))
+                }
+                Err(failure) => Err(failure),
+            }
+        };
+        self.read(false, OPEN_PAGES, within, ask).await
+    }
+}
