@@ -1,11 +1,15 @@
 # EX9: `obligations.reason` overlooks funds that are on hold
 
-State: open
+State: fixed
 
-**Who found it.** The tester of the export. No fix has been tried; what follows is that report.
+**Who found it.** The tester of the export.
 
-- **Class:** wrong answer. **Promise:** "Member 1's fails, with the likely reason".
-- **Trigger and seen:** the buyer's cash is held for another instruction. `settle` gets `insufficient_cash`, and `obligations --due` says "we lack cash". The view has no `reason` and no `short_account`. 2 of 2. **Control** (paid away): `lacks_cash`.
-- **Cause:** views.sql:254-256 compares with all that is owned. **Fix:** subtract the holds in `pending_instructions`.
+**How it showed.** The buyer's cash was held for another instruction. `settle` got `insufficient_cash`, and the view had neither `reason` nor `short_account`.
 
-**Test.** [`ex9_held_funds.py`](../../tests/known-bugs/ex9_held_funds.py), which is expected to fail.
+**Cause.** The view compared a debt with all that the account owns.
+
+**Fix.** It subtracts the holds of pending instructions.
+
+**Tests.** `tests/test_reasons.py` has one table of 14 cases for the command line, the advices from a part and from the whole, the view and the console. The view fails it without the fix.
+
+**Cost.** An index on the pending instructions that hold something.

@@ -1,5 +1,8 @@
 -- The step from format 11 to 12.
 
+-- The view `obligations` subtracts what each account has on hold.
+CREATE INDEX IF NOT EXISTS holds_by_account ON open_instructions (account) WHERE hold;
+
 -- What remained of an obligation in the snapshot that the export began with. Both are NULL for a later one.
 ALTER TABLE written_obligations ADD opening_quantity numeric, ADD opening_cash numeric;
 CREATE INDEX ON written_obligations (trade) WHERE opening_quantity IS NOT NULL;
