@@ -15,7 +15,7 @@ The options below were weighed by argument. Only the chosen ones were built.
 |---|---|---|
 | A row that was never signed, or has expired | Check that its file is still there; drop it and decide anew | Drop. A file that is still there may have been overtaken by a correction or a request. It also removes the code that signed into a gap between envelopes |
 | An instruction that comes with its cancellation | Send both; send neither | Neither, since it could match in between. An amendment is the exception: its member takes the earlier side to be replaced, so both are sent, and the trade ends |
-| A retry beside a similar, later instruction | Warn; refuse beside any later one; refuse within two terms | Two terms, which covers a quantity with its amount. It is a guess, since no real member's corrections have been seen. Refusing always would end `--again` for a busy folder |
+| A retry beside a similar, later instruction | Warn; refuse beside any later one; refuse within two terms | Two terms, which covers a quantity with its amount. It is a guess, since no real member's corrections have been seen. Refusing always would end `--again` for a busy folder, so [the member can overrule that part](bugs/u6-again-sent-a-message-beside-its-correction.md) |
 | A request with the name and bytes of an earlier one | Always old; new if its file's time has changed | The second, but only after an accepted waiver. For a refused request, a copied folder would bring FI2 back |
 | A request over the member's stop | Send nothing; always send `stopped`; send the mark that is there | The last. The first gets no sese.027, and the second lets one member block a trade by merely asking |
 | Journals of 0.4.0 | Migrate them; read them as they are | As they are. Each of their lines begins a run unless it follows a full one, and links come from the files that are still there |

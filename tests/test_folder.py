@@ -109,30 +109,6 @@ def test_a_request_under_the_name_of_a_refused_one_is_sent_or_answered(pair, was
         assert len(list(seller.outbox.glob("*.sese.027.xml"))) == 2
 
 
-@pytest.mark.parametrize("fate", ["stands", "granted", "withdrawn", "denied"])
-def test_a_correction_of_a_matched_trade_goes_only_while_its_cancellation_holds(desk, pair, fate):
-    seller, buyer = pair
-    sell(*pair, "A", day=TODAY)
-    seller.send()
-    obligation = match(*desk.client.pending_sides(seller.member), buyer).hex()
-    sell(*pair, "B", cash=89, link="A")
-    seller.send(status=3)
-    seller.cancel("A", "DELI")
-    assert seller.send(status=3)["cancel-A"] == "pending"
-    if fate == "granted":
-        desk.run(f"waive {obligation} --member {buyer.member}")
-    elif fate == "withdrawn":
-        desk.run(f"waive {obligation} --member {seller.member} --withdraw")
-    elif fate == "denied":
-        desk.run(f"upkeep issue 10 {APPLE} --to {seller.account}")
-        desk.fund({(buyer.account, t.CASH): 90_00})
-        eventually(lambda: desk.owed(seller.member, due=True))
-        desk.run(f"settle {obligation}")
-    holds = fate in ("stands", "granted")
-    seller.send("--again", 0 if holds else 3)
-    assert pending(seller) == ["B"] * holds
-
-
 def test_a_link_through_an_unreadable_correction_makes_no_second_trade(pair):
     seller, _ = pair
     sell(*pair, "A")
@@ -294,7 +270,7 @@ def test_again_does_not_send_a_rejected_instruction_beside_what_may_be_its_corre
     seller.send(status=3)
     freeze(seller, False)
     for _ in range(2):
-        assert seller.send("--again", 3)["A"] == "refused"
+        assert seller.send("--again --uncorrected", 3)["A"] == "refused"
         assert pending(seller) == ["B", "X", "Y"]
 
 
@@ -390,7 +366,11 @@ def test_members_who_cancel_different_ones_of_identical_trades_are_told_so(desk,
     seller.cancel("S2", "DELI")
     buyer.cancel("B1", "RECE")
     assert "identical" not in desk.complaint(seller.sending, 0)
-    assert 'identical trade "B2"' in desk.complaint(buyer.sending, 0)
+    assert 'identical trade "B2"' in desk.complaint(buyer.sending, 3)
+    assert rejected(buyer) == {("sese.027", "B1")}
+    buyer.cancel("B2", "RECE", file="cancel-B1")
+    assert buyer.send() == {"B1": "matched", "B2": "waived", "cancel-B1": "done"}
+    assert list(marks(buyer).values()) == [t.Mark.NONE]
 
 
 def test_results_are_renewed_only_once_after_an_epoch_has_ended(desk, pair):

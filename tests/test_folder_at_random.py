@@ -1,7 +1,6 @@
 """A careless back office works a folder at random, and each run is checked against the ledger.
 
-1. A trade has at most one live side that no accepted request has given up, and gets no
-   other once that request is withdrawn.
+1. A trade has at most one side that can settle.
 2. Nothing that is superseded or removed is newly signed, nor a request that has been accepted.
 3. Other names for the files give the same live terms.
 4. A second plain run sends nothing.
@@ -46,6 +45,8 @@ class Message:
     """Since the last run that finished."""
     is_readable: bool = True
     is_accepted: bool = False
+    reported: dict[str, str] = field(default_factory=dict)
+    """By file, its result in the last run that finished."""
 
 
 @dataclass(eq=False)
@@ -69,12 +70,15 @@ class Day:
         self.desk, self.inbox = self.seller.desk, self.seller.inbox
         self.chance, self.naming = random.Random(seed), random.Random(f"{seed} {naming}")
         self.story = [f"seed {seed}"]
-        self.trades, self.accepted, self.matched, self.given_up = [], {}, {}, set()
+        self.trades, self.accepted, self.matched = [], {}, {}
         self.is_frozen, self.has_finished, self.was_killed = False, True, False
         # By `TxId`, the names of removed requests: before a run has finished, and after.
         self.vacated, self.vacant = {}, {}
         self.start = time.time()
         self.answers = set()
+        """Since the last run that finished."""
+        self.newcomers = []
+        """The instructions that came last, if one run is known to have seen them all first."""
         self.counts = collections.Counter()
 
     def require(self, number, holds, *details):
@@ -171,6 +175,9 @@ class Day:
                 if self.chance.random() < 0.5:
                     self.cancel(self.trade_of(reference), reference)
 
+    def instructions(self):
+        return {it for trade in self.trades for it in trade.messages if it.cash}
+
     def trade_of(self, reference):
         return self.trades[int(reference[1:].split("-")[0])]
 
@@ -219,12 +226,17 @@ class Day:
     def prepare(self):
         if self.has_finished and not self.is_frozen:
             self.act_by_hand()
+        known = self.instructions()
         for _ in range(self.chance.randint(1, 4)):
             self.act()
+        if new := self.instructions() - known:
+            self.newcomers = new if self.has_finished else []
         return self.chance.choice(["", "", "--again"])
 
     def step(self, fault):
         options = self.prepare()
+        # Its corrections without a link differ only in the amount.
+        options += self.chance.choice(["", " --uncorrected"]) if options else ""
         self.story.append(f"run {options} {fault or ''}")
         earlier, own, live = (
             len(self.signed()),
@@ -247,6 +259,8 @@ class Day:
             if own[obligation] == t.Mark.STOPPED:
                 self.require(5, mark == t.Mark.STOPPED, "a stop was lifted")
         self.has_finished = not fault
+        if fault and not all(it.is_seen for it in self.newcomers):
+            self.newcomers = []
         if self.has_finished:
             self.check_results(status)
             self.check_trades(live, options)
@@ -254,15 +268,16 @@ class Day:
             self.finish()
             self.require(4, self.signed() == before)
             self.was_killed = False
+            self.answers.clear()
             self.vacant |= self.vacated
             self.vacated.clear()
 
     def doubles(self, entry):
-        """Whether it is a new side beside one that can settle, and that the member still wants."""
+        """Whether it is a new side beside one that can settle."""
         trade, own = self.trade_of(entry.reference), self.live_terms()[1]
         if trade.common_id or not isinstance(entry.transaction, t.DatedInstruction):
             return False
-        return any(own.get(it.reference) == t.Mark.NONE for it in trade.messages)
+        return any(it.reference in own for it in trade.messages)
 
     def may_sign(self, entry):
         trade = self.trade_of(entry.reference)
@@ -292,9 +307,11 @@ class Day:
             for row in map(rows.get, message.files):
                 if row["result"] == "refused":
                     kind = "sese.024" if message.cash else "sese.027"
-                    self.require(
-                        6, (kind, reference) in self.answers or self.is_outdone(message), row
-                    )
+                    is_retry = row["file"] in message.reported or self.was_killed
+                    is_excused = is_retry and self.is_outdone(message)
+                    was_answered = message.reported.get(row["file"]) == "refused"
+                    is_answered = (kind, reference) in self.answers
+                    self.require(6, is_answered or was_answered or is_excused, row)
                 elif row["result"] in ACCEPTED and message.cash:
                     self.accepted[reference] = message
                     self.require(6, (row["now"] == "pending") == (reference in pending), row)
@@ -303,14 +320,19 @@ class Day:
                     message.is_accepted = True
                     words = {None: "done", t.Mark.NONE: "withdrawn"}
                     self.require(6, row["now"] == words.get(own.get(reference), "pending"), row)
-        self.given_up |= {reference for reference, mark in own.items() if mark != t.Mark.NONE}
+                message.reported[row["file"]] = row["result"]
 
     def is_outdone(self, message):
-        return message.cash and self.accepted.get(message.reference, message) is not message
+        """Whether it is the retry of a version that the ledger has failed, and so the export has
+        answered, after another version was accepted."""
+        rows = (it for it in self.signed() if isinstance(it.transaction, t.DatedInstruction))
+        versions = {(it.reference, it.transaction.instruction.cash // 100) for it in rows}
+        has_failed = (message.reference, message.cash) in versions
+        return has_failed and self.accepted.get(message.reference, message) is not message
 
     def check_trades(self, were_live, options):
         pending, own = self.live_terms()
-        live = {*pending, *own} - self.given_up
+        live = {*pending, *own}
         for trade in self.trades:
             sides = live & {it.reference for it in trade.messages}
             self.require(1, len(sides) <= 1, sides)
@@ -319,7 +341,9 @@ class Day:
                     is_unmarked = own.get(it.reference) == t.Mark.NONE
                     self.require(5, it.reference not in pending and not is_unmarked, it)
             newest = trade.messages[-1]
-            is_due = newest.is_readable and (options or not (newest.is_seen or self.was_killed))
+            is_new = not (newest.is_seen or self.was_killed)
+            is_retried = "--uncorrected" in options or (options and newest in self.newcomers)
+            is_due = newest.is_readable and (is_new or is_retried)
             # A cancelled one may have used up the common id, even if no run has reported it.
             is_alone = all(
                 it.reference == newest.reference

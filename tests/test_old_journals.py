@@ -12,6 +12,7 @@ from desk import ISSUER, Desk, in_seconds
 from devnet import ROOT, eventually
 from folders import freeze, marks, match, offices, pending, sell, signed
 from iso import APPLE
+from tallyrun._hashing import digest
 
 
 @pytest.fixture
@@ -145,7 +146,8 @@ def test_a_file_goes_on_from_each_line_of_its_journal(old_release, desk):
         1,
     ):
         file = desk.network.folder / f"{number}.csv"
-        file.write_text(f"kind,from,to,asset,quantity\ntransfer,1,{account},USD,1.00\n")
+        row = f"transfer,1,{account},USD,1.00,{number}"
+        file.write_text(f"kind,from,to,asset,quantity,reference\n{row}\n")
         with old_release():
             desk.run(f"submit {file} --reader 1.key --key {key}.key", [status])
         cut_after_last(file.with_suffix(".csv.journal"), last_line)
@@ -179,3 +181,23 @@ def test_a_begun_file_signs_no_close_out_of_two_stops(old_release, desk, has_fai
     assert "rows 2 to 4: a linked group ties two stops" in again.communicate()[0]
     assert again.returncode == (3 if has_failed else 6)
     assert desk.holdings(payer) == {t.CASH: 1_250_00 if has_failed else 1_251_00}
+
+
+@pytest.mark.parametrize("other_side", ["matches", "differs", "is missing"])
+def test_a_begun_file_pays_for_no_delivery_that_stays_pending(desk, other_side):
+    [payer] = desk.empty_accounts(22)
+    terms = f"T@{desk.date},{desk.date},S122"
+    last = {"matches": 3, "differs": 4}.get(other_side)
+    (desk.network.folder / "half.csv").write_text(
+        "kind,from,to,member,account,counterparty,trade,valid_until,asset,quantity,cash,linked\n"
+        f"deliver,,,21,121,22,{terms},3,0,true\n"
+        f"transfer,{payer},121,,,,,,USD,1.00,,false\n"
+        + (f"receive,,,22,{payer},21,{terms},{last},0,false\n" if last else "")
+    )
+    file = digest("bulk-file", (desk.network.folder / "half.csv").read_bytes()).hex()
+    network = json.loads((desk.network.folder / "network.json").read_text())["network"]
+    begun = {"begun": {"network": network, "file": file}}
+    (desk.network.folder / "half.csv.journal").write_text(json.dumps(begun) + "\n")
+    desk.fund({(payer, t.CASH): 1_00})
+    desk.run("submit half.csv", [{"matches": 0, "differs": 3}.get(other_side, 6)])
+    assert desk.holdings(payer) == ({122: 3} if other_side == "matches" else {t.CASH: 1_00})

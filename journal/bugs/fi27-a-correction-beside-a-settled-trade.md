@@ -8,6 +8,6 @@ State: fixed
 
 **Fix.** It counts while f+1 validators agree that the mark stands, or if a certified notice says that the trade was waived or has lapsed.
 
-**Tests.** In `tests/test_folder.py`, `test_a_correction_of_a_matched_trade_goes_only_while_its_cancellation_holds`.
+**Tests.** In `tests/test_folder_corrections.py`, `test_a_matched_trade_is_corrected_only_once_all_of_it_is_cancelled`.
 
 **Cost.** One more read for such corrections, which are refused if the notice cannot be had. One that is sent while the request waits stays live if the original then settles.

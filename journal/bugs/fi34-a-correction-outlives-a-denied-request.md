@@ -1,6 +1,6 @@
 # FI34: A correction stays live if its original settles after all
 
-State: open
+State: fixed
 
 **Who found it.** The developer who mended [FI27](fi27-a-correction-beside-a-settled-trade.md).
 
@@ -8,6 +8,8 @@ State: open
 
 **Cause.** The folder lets a correction go while the request holds, and does not look at it again.
 
-**Fix.** None has been tried. The correction could wait until the original has ended. Until then, send it only once the sese.027 says `Canc`.
+**Fix.** The correction is refused until its original has ended, and `--again` then sends it. Cancelling it afterwards was no option, since it can match in between. Nor does a plain run send it later, since its member has been told `Rjctd`.
 
-**Tests.** In `tests/test_folder_known_issues.py`, expected to fail: `test_a_correction_does_not_stay_live_once_its_original_has_settled`.
+**Tests.** In `tests/test_folder_corrections.py`, `test_a_correction_that_came_with_its_request_goes_once_that_is_granted`, which fails without the fix. The random test now allows a trade only one side that can settle.
+
+**Cost.** The member that asks first runs `--again` once more.

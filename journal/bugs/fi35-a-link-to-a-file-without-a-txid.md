@@ -1,6 +1,6 @@
 # FI35: A link only to a file whose `TxId` cannot be read makes a second trade
 
-State: open
+State: fixed
 
 **Who found it.** The developer who mended [FI22](fi22-a-link-through-an-unreadable-correction.md).
 
@@ -8,6 +8,8 @@ State: open
 
 **Cause.** Such a file gives neither a `TxId` nor links, so nothing joins C to A. A link to an unknown `TxId` is allowed, since a correction may come before its original.
 
-**Fix.** None has been tried. Such a link could be refused once the folder has had an unreadable file. Until then, name the instruction that the ledger has.
+**Fix.** Once a folder has had such a file, a correction is refused if its links end only in `TxId`s that no instruction has had. Guessing the `TxId` from broken XML was the other option, and fails for an empty or cut file.
 
-**Tests.** In `tests/test_folder_known_issues.py`, expected to fail: `test_a_link_to_a_file_whose_txid_cannot_be_read_makes_no_second_trade`.
+**Tests.** In `tests/test_folder_corrections.py`, `test_a_link_to_a_file_whose_txid_cannot_be_read_makes_no_second_trade`. It fails without the fix.
+
+**Cost.** In such a folder, the correction of an unreadable original must come without a link, and one that overtakes its original needs `--again`.

@@ -1,6 +1,6 @@
 # FI37: After a lost journal, an instruction beside its sese.020 is answered "not sent"
 
-State: open
+State: fixed
 
 **Who found it.** The developer who mended [FI28](fi28-a-lost-journal-rejected-a-matched-trade.md).
 
@@ -8,6 +8,11 @@ State: open
 
 **Cause.** An instruction that comes with its cancellation is refused unsigned, and only the journal is asked whether it was sent before.
 
-**Fix.** None has been tried. The ledger could be asked first. Until then, check such a rejection with `tallyrun obligations`.
+**Fix.** If a journal that has sent nothing would hold an instruction back, it first looks for the folder's instructions among the member's pending sides and notices. Those that it finds are repeated exactly, fail as `duplicate_instruction`, and count as live.
+The same gap let a refused correction become a second trade once the journal was lost. A request that lay beside such an instruction may be an old one, so it is refused unless its mark still stands.
 
-**Tests.** In `tests/test_folder_known_issues.py`, expected to fail: `test_a_matched_trade_beside_its_request_is_not_rejected_after_the_journal_is_lost`.
+Asking for the obligation by its id was the first idea. It misses a trade that has settled, and takes an identical twin for the trade.
+
+**Tests.** In `tests/test_folder_corrections.py`, `test_a_trade_beside_its_request_is_not_called_unsent_after_the_journal_is_lost` and `test_a_refused_correction_stays_refused_after_the_journal_is_lost`. Both fail without the fix.
+
+**Cost.** Such a first run needs f+1 validators, and reads the member's notices since the day before the trade date. It cannot find a matched trade whose notice has been pruned.

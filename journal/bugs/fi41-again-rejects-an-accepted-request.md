@@ -1,12 +1,15 @@
 # FI41: `--again` can answer an accepted request to cancel with `Rjctd`, if its refused first version is still in the folder
 
-State: open
+State: fixed
 
-**Who found it.** The tester of the second fixes of files and the console. No fix has been tried; what follows is that report.
+**Who found it.** The tester of the second fixes of files and the console.
 
-- Promise: iso20022.md, "A retry gets no answer once the ledger has accepted another version with its `TxId`".
-- Trigger: a refused sese.020 stays beside its mended version, which got `PdgCxl`. `--again`.
-- Seen: the last sese.027 is `Rjctd NRGM`, while the waiver stands. Control: the bad file is removed.
-- Cause: bulk/folder/answers.rs `is_left_over` covers only `Subject::Instruction`.
+**How it showed.** A refused sese.020 stayed beside its mended version, which had got `PdgCxl`. After `--again` the last answer was `Rjctd`, while the waiver stood.
 
-**Test.** [`fi41_again_rejects_an_accepted_request.py`](../../tests/known-bugs/fi41_again_rejects_an_accepted_request.py), which is expected to fail.
+**Cause.** The rule that a retry gets no answer once another version is accepted covered only instructions.
+
+**Fix.** It covers requests too. The refusal of an old file with a new time is no retry, and is still answered.
+
+**Tests.** In `tests/test_folder_corrections.py`, `test_again_does_not_reject_a_request_whose_mended_version_was_accepted`. It fails without the fix.
+
+**Cost.** None.

@@ -1,12 +1,15 @@
 # FI42: A correction of a trade that was cancelled after settling in part is sent in full
 
-State: open
+State: fixed
 
-**Who found it.** The tester of the second fixes of files and the console. No fix has been tried; what follows is that report.
+**Who found it.** The tester of the second fixes of files and the console.
 
-- Promise: N92; a correction "is refused, unless that side is cancelled". Here only 1 of 100 was cancelled, and the guide says nothing of parts.
-- Trigger: the seller's correction is refused, it asks to cancel, 99 of 100 settle, the buyer cancels and corrects too. `--again`.
-- Seen: one linked trade of 100 delivers 199. Both corrections were signed after the part had settled. Control: all 100 settle, and nothing more is delivered.
-- Cause: bulk/folder/waivers.rs `holding` takes `done` (by reading also `lapsed`, or a standing mark) without asking whether a part has settled.
+**How it showed.** 99 of 100 shares settled while the seller's request to cancel waited. Both members then cancelled the last one and corrected the trade, and 199 were delivered.
 
-**Test.** [`fi42_correction_after_a_part.py`](../../tests/known-bugs/fi42_correction_after_a_part.py), which is expected to fail.
+**Cause.** A trade that had ended as `waived` or `lapsed` counted as cancelled, whatever had settled of it. So did one that the member's own waiver had ended.
+
+**Fix.** A correction goes only if the amounts in the member's waiver, or the certified notice of the end, show that the full quantity was given up. Otherwise the refusal says to instruct only what is left.
+
+**Tests.** In `tests/test_folder_corrections.py`, `test_a_matched_trade_is_corrected_only_once_all_of_it_is_cancelled`. Its three stories with a part fail without the fix.
+
+**Cost.** One read for each such trade. If that notice has been pruned, the run waits for its timeout, and the correction needs a new `TxId`.

@@ -16,6 +16,6 @@ State: fixed
 
 Errors named the line before the true one if lines ended in `\r\n` or followed an empty line. The CSV reader gives the place where the record before ended. That is corrected too.
 
-**What is left.** Only the totals show a cut between two rows, or in a last reference. A cut just before a last flag was [R82](r82-cut-before-a-flag.md).
+**What is left.** Only the totals show [a cut between two rows](u5-a-cut-between-rows.md). A cut just before a last flag was [R82](r82-cut-before-a-flag.md).
 
 **Review.** [What somebody else read, tried and found](../review-of-0.4.md#misread-files-and-files-that-have-begun).

@@ -6,8 +6,9 @@ State: fixed
 
 **Cause.** Without a `CmonId`, identical trades match by their numbers.
 
-**Fix.** `submit` warns the member that asks second, and names the trade that the other has marked. It does not cancel that one in its place, since the member has named another.
+**Fix.** `submit` refuses the request of the member that asks second, and names the trade that the other has marked. It does not cancel that one in its place, since the member has named another.
+At first it only warned. A back office reads messages and exit statuses, and so saw `PdgCxl` and 0.
 
-**Tests.** In `tests/test_folder.py`, `test_members_who_cancel_different_ones_of_identical_trades_are_told_so`. It fails on 0.4.0.
+**Tests.** In `tests/test_folder.py`, `test_members_who_cancel_different_ones_of_identical_trades_are_told_so`. It fails with the warning alone.
 
-**Cost.** Up to 1,000 further reads. Both trades still settle if nobody acts on the warning, and two who ask at the same moment get none.
+**Cost.** One read for each identical trade. Both trades still settle if nobody acts on the rejection. Two who ask at the same moment learn of it only by `CxlReqd`.

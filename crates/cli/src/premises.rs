@@ -6,7 +6,6 @@
 use std::{collections::HashMap, ops::Range};
 
 use anyhow::{Context, Error, Result, anyhow, bail, ensure};
-use tallyrun_client::{ByHalf, LinkedGroup};
 use tallyrun_protocol::{
     AssetId, Digest, Entry, Instruction, Mark, NewMark, Obligation, PartyId, Transaction, Waiver,
 };
@@ -75,9 +74,6 @@ pub(crate) struct Premises {
     /// The rows of the linked group that is being read, and its waivers.
     group: Range<usize>,
     waivers: Vec<Waiver>,
-    links: LinkedGroup,
-    /// Only a file that an earlier release has begun gets this far with such a group.
-    by_half: Vec<(Range<usize>, ByHalf)>,
     /// By obligation and member: the row of a stop that no row has taken back so far.
     stops: HashMap<(Digest, PartyId), usize>,
 }
@@ -135,9 +131,6 @@ impl Premises {
             }
             _ => {}
         }
-        if entry.linked || !self.group.is_empty() {
-            self.links.add(&entry.transaction);
-        }
         self.group.end += 1;
         if !entry.linked {
             self.end_group();
@@ -174,9 +167,6 @@ impl Premises {
             if !matches!(premise.claim, Claim::NoStopBy(member) if ends(member)) {
                 self.all.push(Premise { group: self.group.clone(), ..premise });
             }
-        }
-        if let Err(flaw) = std::mem::take(&mut self.links).finish() {
-            self.by_half.push((self.group.clone(), flaw));
         }
         self.group.start = self.group.end;
         self.waivers.clear();
@@ -222,19 +212,12 @@ impl Premises {
 
     /// For a file that has begun. `is_due` says of each row whether it is about to be signed. One whose
     /// obligation has ended is left to the ledger.
-    ///
-    /// A group that could settle by half is never sent `again`. The first time, only two stops are held back:
-    /// release 0.3.0 took groups whose other side comes in a later row, and its files must be finished.
     pub(crate) async fn broken(
         &self,
-        is_due: impl Iterator<Item = bool>,
-        again: bool,
+        is_due: &[bool],
         session: &Session,
         assets: &Assets,
     ) -> Result<Vec<Broken>> {
-        let last_by_half = self.by_half.last().map(|(group, _)| group.start);
-        let last = self.all.last().map(|premise| premise.row).max(last_by_half);
-        let is_due = Vec::from_iter(is_due.take(last.map_or(0, |row| row + 1)));
         let due = self.all.iter().filter(|premise| is_due[premise.row]);
         let owed = agreed(due.clone().map(|it| it.obligation).collect(), session).await?;
         let broken = |premise: &Premise| {
@@ -242,13 +225,7 @@ impl Premises {
             let error = checked.and(premise.check_own_stop(|row| is_due[row])).err()?;
             Some(Broken { group: premise.group.clone(), error: premise.blame(error) })
         };
-        let by_half = self.by_half.iter().filter(|(group, _)| is_due[group.start]);
-        let by_half = by_half.filter(|(_, flaw)| again || *flaw == ByHalf::Stops);
-        let by_half = by_half.map(|(group, flaw)| Broken {
-            group: group.clone(),
-            error: anyhow!("rows {} to {}: {flaw}", group.start + 1, group.end),
-        });
-        Ok(due.filter_map(broken).chain(by_half).collect())
+        Ok(due.filter_map(broken).collect())
     }
 }
 

@@ -68,6 +68,7 @@ pub(super) fn check_end(
         }
         // Without its end each of these says something else.
         "settle_on" | "currency" | "revision" | "net" | "whole" | "obligation" | "mark" => true,
+        "reference" | "to_reference" => true,
         _ => false,
     };
     ensure!(!is_id, "{column}: {MAY_BE_CUT}");

@@ -12,6 +12,7 @@ mod inbox;
 mod instructing;
 mod intents;
 mod likeness;
+mod lost;
 mod terms;
 mod tolerance;
 mod twins;
@@ -63,8 +64,8 @@ struct Origin<'a> {
 
 pub(super) async fn submit(args: &Args, output: Output) -> Result<Exit> {
     ensure!(
-        args.totals.total.is_none() && args.ignore.is_empty(),
-        "--total and --ignore are for a CSV file"
+        args.totals.total.is_none() && args.ignore.is_empty() && !args.another,
+        "--total, --ignore and --another are for a CSV file"
     );
     let session = args.connection.open_for(&args.signers)?;
     let folder: PathBuf = args.file.canonicalize()?;
@@ -151,7 +152,8 @@ async fn take_and_send(
     let (assets, (terms, names, tolerances)) = Assets::naming(session, resolve).await?;
     let vocabulary = &Vocabulary { names, assets };
     let amounts_to_take = tolerance::amounts(&terms, &tolerances, session).await?;
-    let instructor = Instructor { run, session, vocabulary, amounts_to_take };
+    let instructor =
+        Instructor { run, session, vocabulary, amounts_to_take, are_uncorrected: args.uncorrected };
     let instructions = async |if_blocked, arrivals: &[Arrival], journal: &Journal| {
         let due = undecided(run, &places, &terms, arrivals);
         if due.is_empty() {
@@ -160,6 +162,13 @@ async fn take_and_send(
         instructor.decide(&due, arrivals, &History::of(journal), if_blocked).await
     };
 
+    let due = undecided(run, &places, &terms, arrivals);
+    if instructor.would_hold_back_blindly(&due, arrivals, &history) {
+        let repeats = lost::repeats(&due, run, session).await?;
+        if let Some(stop) = send(repeats, arrivals, journal, payer).await? {
+            return Ok(Some(stop));
+        }
+    }
     let messages = instructions(IfBlocked::Wait, arrivals, journal).await?;
     if args.again {
         journal.failed.iter().try_for_each(Results::remove)?;

@@ -47,6 +47,18 @@ pub(crate) fn has_begun(path: &Path) -> Result<bool> {
     }
 }
 
+/// Whether `path` is a journal that was begun for a file with this hash, and may have paid.
+pub(crate) fn is_of(path: &Path, network: Digest, file: Digest) -> bool {
+    let first_event = || {
+        let lines = BufReader::new(File::open(path).ok()?);
+        serde_json::Deserializer::from_reader(lines).into_iter().next()?.ok()
+    };
+    path.extension().is_some_and(|extension| extension == EXTENSION)
+        && path.is_file()
+        && matches!(first_event(), Some(Event::Begun { network: theirs, file: begun }) if (theirs, begun) == (network, file))
+        && may_have_paid(&path.with_extension(""))
+}
+
 /// False only if no run has signed any row of `file`. It also answers for a journal that is held or damaged.
 pub(crate) fn may_have_paid(file: &Path) -> bool {
     let path = beside(file);
@@ -76,7 +88,7 @@ impl fmt::Display for OtherFile {
             formatter,
             "the journal {} is of other rows or another network, and those may have been paid; put the \
              file back as it was and finish it, and put only rows that it lacks or that failed in a new \
-             file. Under another name, or without the journal, every row is paid again",
+             file. Under another name, or without the journal, every row could be paid again",
             self.0.display()
         )
     }

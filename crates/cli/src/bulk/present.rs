@@ -4,10 +4,10 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use anyhow::{Context, Result};
+use anyhow::{Result, ensure};
 use tallyrun_protocol::{
     CertifiedNotice, Change, Digest, Entry, Height, Mark, NewMark, Obligor, Outcome, PartyId,
-    Transaction, Waiver, What, api::PartyStatus,
+    Transaction, Waiver, What,
 };
 
 use crate::{instructions, report, session::Session};
@@ -42,13 +42,12 @@ impl Present {
         }
         self.give_up();
         let Session { client, timeout, .. } = session;
-        let parties = client.list::<Vec<PartyStatus>>("/v1/parties", *timeout).await?.list;
         for (member, since) in std::mem::take(&mut self.members) {
-            let party = parties.get(member.0 as usize);
-            let count = party.with_context(|| format!("member {member} is not listed"))?.notices;
-            let first = first_since(since, member, count, session).await?;
-            let mut notices = client.notices(member, first);
-            for _ in first..count {
+            let span =
+                client.notices_since(member, |block| block.height >= since, *timeout).await?;
+            ensure!(span.is_whole, "the validators have pruned notices of member {member}");
+            let mut notices = client.notices(member, span.numbers.start);
+            for _ in span.numbers {
                 self.learn(&notices.next(*timeout).await?);
             }
         }
@@ -119,22 +118,4 @@ fn waiver(entry: &Entry) -> Option<&Waiver> {
         Transaction::Waive(waiver) if waiver.mark != NewMark::None => Some(waiver),
         _ => None,
     }
-}
-
-/// The number of the member's first notice at or above a height. It searches back from the newest, since
-/// validators may have dropped the oldest.
-async fn first_since(since: Height, member: PartyId, count: u64, session: &Session) -> Result<u64> {
-    let mut candidates = 0..count;
-    let mut step = 1;
-    while !candidates.is_empty() {
-        let middle = candidates.start.midpoint(candidates.end);
-        let probe = candidates.end.saturating_sub(step).max(middle);
-        if session.client.notices(member, probe).next(session.timeout).await?.height() < since {
-            candidates.start = probe + 1;
-        } else {
-            candidates.end = probe;
-            step = step.saturating_mul(2);
-        }
-    }
-    Ok(candidates.end)
 }

@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// What an envelope has for entries beside the most signers, each with a key and a signature.
-const ENVELOPE_WORK: usize = Envelope::MAX_BYTES - 100 * Envelope::MAX_SIGNERS;
+pub(super) const ENVELOPE_WORK: usize = Envelope::MAX_BYTES - 100 * Envelope::MAX_SIGNERS;
 /// However short the rows are, so that an interrupted run has little in doubt.
 pub(super) const ENVELOPE_ROWS: usize = 3_500;
 

@@ -106,8 +106,8 @@ fn results_under_an_earlier_name_do_not_go_on_calling_paid_rows_unsent() {
 fn files_that_differ_only_in_their_extension_have_results_of_their_own() {
     let shell = Shell::new();
     let _devnet = shell.devnet("--validators 1");
-    for name in ["pay.0104", "pay.0105"] {
-        shell.write(name, &format!("{HEADER}transfer,100,101,id:0,1,,\n"));
+    for (name, amount) in [("pay.0104", 1), ("pay.0105", 2)] {
+        shell.write(name, &format!("{HEADER}transfer,100,101,id:0,{amount},,\n"));
         shell.fails(&format!("submit {name} --results {name}.journal"), "another file");
         shell.ok(&format!("submit {name}"));
         assert!(shell.read(&format!("{name}.results.csv")).contains("settled"));
@@ -185,7 +185,7 @@ fn nobody_is_told_to_mend_a_file_whose_journal_has_begun() {
     std::os::unix::fs::symlink("day.csv", shell.path("today.csv")).unwrap();
     shell.fails("submit today.csv", "another name");
     shell.write("day.csv", &rows.replace("1.000", "1000"));
-    shell.fails("submit day.csv", "every row is paid again");
+    shell.fails("submit day.csv", "every row could be paid again");
     assert_eq!((shell.balance(100, 0), shell.balance(101, 101)), (OPENING_CASH - 1_200, 1));
 }
 
@@ -197,13 +197,13 @@ fn files_whose_results_have_the_same_usual_name_never_replace_each_others() {
     {
         shell.write(first, &format!("{HEADER}transfer,100,101,USD,1,,\n"));
         shell.write(second, &format!("{HEADER}transfer,100,101,USD,9999999,,\n"));
-        shell.ok(&format!("submit {first}"));
-        shell.fails(&format!("submit {second}"), "give --results");
+        shell.ok(&format!("submit {first} --another"));
+        shell.fails(&format!("submit {second} --another"), "give --results");
         for precious in [first.to_owned(), format!("{first}.journal")] {
-            shell.fails(&format!("submit {second} --results {precious}"), "another file");
+            shell.fails(&format!("submit {second} --another --results {precious}"), "another file");
         }
         begin_journal(&shell, second);
-        shell.expect(3, &format!("submit {second}"));
+        shell.expect(3, &format!("submit {second} --another"));
         assert!(shell.read(&format!("{second}.results")).contains("insufficient_cash"));
         assert!(shell.read(usual).contains("settled"));
         assert_eq!(shell.json(&format!("submit {first}"))["results"], usual);

@@ -7,26 +7,28 @@ use std::{
 
 use anyhow::Result;
 use tallyrun_iso20022::{
-    incoming::{Reason, Subject},
+    incoming::Reason,
     outgoing::{self, Outbox},
 };
 use tallyrun_protocol::Outcome;
 
-use super::history::{Decision, History};
+use super::{
+    cancelling::MAY_BE_A_COPY,
+    history::{Decision, History},
+};
 
 pub(super) fn write(history: &History, out: &Path) -> Result<()> {
     let messages = history.messages;
     let accepted = (0..messages.len()).filter(|&nth| history.has_succeeded(nth));
     let accepted: HashSet<_> = accepted.filter_map(|nth| messages[nth].subject).collect();
     // An answer names only the `TxId`. One for a file that was merely left would be taken for its mended version's.
-    let is_left_over = |nth: usize| match messages[nth].subject {
-        Some(subject @ Subject::Instruction(_)) => {
-            history.age(nth) < messages[nth].run() && accepted.contains(&subject)
-        }
-        _ => false,
+    let is_left_over = |nth: usize, reason: &Reason| {
+        history.age(nth) < messages[nth].run()
+            && messages[nth].subject.is_some_and(|subject| accepted.contains(&subject))
+            && reason.text != MAY_BE_A_COPY
     };
     tell("refusals", messages.len(), history, out, |nth| match &messages[nth].decision {
-        Decision::Refused(reason) if !is_left_over(nth) => Some(reason.clone()),
+        Decision::Refused(reason) if !is_left_over(nth, reason) => Some(reason.clone()),
         _ => None,
     })?;
 

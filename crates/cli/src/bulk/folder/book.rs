@@ -6,10 +6,12 @@ use tallyrun_iso20022::{
     incoming::{Reason, SettlementInstruction, Subject},
     trade_id,
 };
-use tallyrun_protocol::{DatedInstruction, Instruction, Outcome, PartyId, Reference, TradeId};
+use tallyrun_protocol::{
+    DatedInstruction, Instruction, NewMark, Outcome, PartyId, Reference, TradeId, Transaction,
+};
 
 use super::{
-    history::{History, Run},
+    history::{History, Message, Run},
     likeness::Particulars,
 };
 
@@ -29,7 +31,7 @@ pub(super) struct Book {
     counted: HashMap<Slot, u64>,
     /// By `TxId`: the place of the last request to cancel that the ledger has accepted.
     given_up: HashMap<Reference, usize>,
-    /// Those of them that the request itself has ended.
+    /// Those of them that the request itself has ended, with nothing delivered.
     ended: HashSet<Reference>,
 }
 
@@ -54,14 +56,17 @@ impl Book {
         for (nth, message) in history.messages.iter().enumerate() {
             match (message.subject, message.instruction().zip(message.particulars())) {
                 (Some(Subject::Instruction(reference)), Some((&side, terms))) => {
-                    let failure = history.outcome(nth).filter(|outcome| outcome.is_failure());
+                    let failure =
+                        history.outcome(nth).filter(|it| it.is_failure() && !message.was_live);
                     book.enter(reference, Sent { nth, run: message.run(), side, terms, failure });
                 }
                 (Some(Subject::Cancellation(reference)), _)
                     if message.entry().is_some() && history.has_succeeded(nth) =>
                 {
                     book.given_up.insert(reference, nth);
-                    if history.outcome(nth) != Some(Outcome::Pending) {
+                    if history.outcome(nth) != Some(Outcome::Pending)
+                        && book.is_for_all_of(reference, message)
+                    {
                         book.ended.insert(reference);
                     }
                 }
@@ -69,6 +74,18 @@ impl Book {
             }
         }
         book
+    }
+
+    /// Whether the request shows that no part has settled. A stop has no amounts.
+    fn is_for_all_of(&self, reference: Reference, request: &Message) -> bool {
+        let whole = self.latest(reference).map(|sent| sent.side.instruction.quantity.into());
+        match request.entry().map(|entry| &entry.transaction) {
+            Some(Transaction::Waive(waiver)) => match waiver.mark {
+                NewMark::Waived { quantity, .. } => Some(quantity.unsigned_abs()) == whole,
+                NewMark::Stopped | NewMark::None => false,
+            },
+            _ => true,
+        }
     }
 
     pub(super) fn latest(&self, reference: Reference) -> Option<&Sent> {
@@ -87,7 +104,7 @@ impl Book {
         self.given_up.get(&reference).copied()
     }
 
-    /// Its slot, if it was accepted, and has been neither replaced nor ended by a request.
+    /// Its slot, if it was accepted, and has been neither replaced nor wholly cancelled by a request.
     pub(super) fn live(&self, reference: Reference) -> Option<Slot> {
         let side = &self.latest(reference)?.side;
         (self.holder(side) == Some(reference) && !self.ended.contains(&reference))

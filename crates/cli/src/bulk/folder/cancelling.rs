@@ -21,6 +21,9 @@ use crate::{premises, session::Session};
 
 /// The code for a request that describes another instruction than the one which it names.
 pub(super) const CONTRADICTS: &str = "NRGM";
+/// The refusal of an old file with a new time.
+pub(super) const MAY_BE_A_COPY: &str = "it has the name and the bytes of an earlier request, and may be a copy \
+                                        of that; to cancel the trade, put a request into a file of another name";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Try {
@@ -65,9 +68,14 @@ pub(super) async fn decide(
     let owed = premises::agreed(ids, session).await;
     let owed = owed.context("cannot find out whether an instruction has matched")?;
 
+    let waived = due.iter().zip(&targets).filter_map(|((_, request, next), target)| {
+        let obligation = owed.get(&premises::obligation_of(target.as_ref().ok()?))?;
+        (*next != Try::InDoubt).then_some((request.reference, *obligation))
+    });
+    let mistaken = twins::mistaken(&Vec::from_iter(waived), &book, session).await?;
+
     let mut messages = Vec::new();
     let mut sent_now = HashMap::new();
-    let mut waived = Vec::new();
     // Those in doubt that would change something if they were new.
     let mut doubtful = Vec::new();
     for ((arrival, request, next), target) in due.into_iter().zip(targets) {
@@ -78,21 +86,32 @@ pub(super) async fn decide(
         }
         // While the trade is owed, an earlier waiver may have been taken back.
         let earlier = book.given_up(reference).filter(|_| obligation.is_none());
+        let is_marked =
+            |member| obligation.is_some_and(|owed| premises::mark_of(owed, member) != Mark::None);
         if next == Try::InDoubt {
-            let is_marked = |member| {
-                obligation.is_some_and(|owed| premises::mark_of(owed, member) != Mark::None)
-            };
             if earlier.is_none() && target.is_ok_and(|it| !is_marked(it.member)) {
                 doubtful.push((arrival, reference));
             }
             continue;
         }
+        let age = arrival.latest.map_or(run, |nth| history.age(nth));
+        let may_be_old = book
+            .latest(reference)
+            .is_some_and(|sent| history.messages[sent.nth].was_live && age <= sent.run);
         let decision = match (target, sent_now.get(&reference).copied().or(earlier)) {
             (Err(reason), _) => Decision::Refused(reason),
             (Ok(_), Some(nth)) => Decision::Repeats(nth),
+            (Ok(it), None) if may_be_old && !is_marked(it.member) => {
+                Decision::Refused(Reason::other(
+                    "a journal that was lost has sent that instruction, and perhaps this request; to cancel the \
+                 trade, put a request into a file of another name",
+                ))
+            }
+            (Ok(_), None) if mistaken.contains_key(&reference) => {
+                Decision::Refused(mistaken[&reference].clone())
+            }
             (Ok(instruction), None) => {
                 sent_now.insert(reference, history.messages.len() + messages.len());
-                waived.extend(obligation.map(|&obligation| (reference, obligation)));
                 let entry = Entry::new(transaction(&instruction, obligation));
                 Decision::Sent(entry.with_reference(reference))
             }
@@ -100,11 +119,8 @@ pub(super) async fn decide(
         messages.push(arrival.decided(decision, run));
     }
     for (arrival, _) in doubtful.iter().filter(|(_, reference)| !sent_now.contains_key(reference)) {
-        let text = "it has the name and the bytes of an earlier request, and may be a copy of that; to cancel \
-                    the trade, put a request into a file of another name";
-        messages.push(arrival.decided(Decision::Refused(Reason::other(text)), run));
+        messages.push(arrival.decided(Decision::Refused(Reason::other(MAY_BE_A_COPY)), run));
     }
-    twins::warn(&waived, &book, session).await;
     Ok(messages)
 }
 

@@ -32,6 +32,10 @@ pub(crate) struct Message {
     /// The terms of an instruction that was understood, but refused.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) refused_terms: Option<Box<DatedInstruction>>,
+    /// The ledger had this instruction from a journal that was lost, pending or matched. So its row fails, and yet
+    /// it counts as accepted.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(super) was_live: bool,
     /// The `TxId`s that it corrects.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(super) links: Vec<Reference>,

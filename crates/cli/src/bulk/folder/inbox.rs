@@ -56,6 +56,7 @@ impl Arrival {
             decision,
             own_cash: None,
             refused_terms: None,
+            was_live: false,
             links: self.links().into(),
             written: matches!(self.request, Ok(Request::Cancel(_))).then_some(self.written),
             gone_by: None,

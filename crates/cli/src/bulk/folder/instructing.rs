@@ -16,7 +16,7 @@ use super::{
     intents::{Intents, Thread},
     likeness::{Particulars, Retry, Rivals},
     terms::{Due, Vocabulary},
-    waivers,
+    waivers::{self, Standing},
 };
 use crate::session::Session;
 
@@ -27,6 +27,8 @@ pub(super) struct Instructor<'a> {
     pub vocabulary: &'a Vocabulary,
     /// As [`super::tolerance::amounts`] gives them.
     pub amounts_to_take: HashMap<Digest, u64>,
+    /// The member says that it has corrected no rejected instruction without a link.
+    pub are_uncorrected: bool,
 }
 
 /// What becomes of a correction that would stand beside a live side of its trade.
@@ -52,6 +54,22 @@ struct Candidate<'a> {
 }
 
 impl Instructor<'_> {
+    /// Whether one of these would be held back, by a journal that cannot know if it was sent before.
+    pub(super) fn would_hold_back_blindly(
+        &self,
+        due: &[Due<'_>],
+        arrivals: &[Arrival],
+        history: &History<'_>,
+    ) -> bool {
+        if history.messages.iter().any(|message| message.entry().is_some()) {
+            return false;
+        }
+        let (book, intents) = (Book::default(), Intents::of(history, arrivals, due, self.run));
+        let all = Candidate::all(due, &intents, &book);
+        all.iter().any(|it| self.unless_newest(it, &intents, &book).is_some())
+            || !ties(&all, &book).is_empty()
+    }
+
     /// A message for each that is due, but for those that wait.
     pub(super) async fn decide(
         &self,
@@ -65,11 +83,7 @@ impl Instructor<'_> {
         let mut decisions = Vec::from_iter(
             due.iter().map(|due| due.terms.as_ref().err().cloned().map(Decision::Refused)),
         );
-        let mut left = Vec::from_iter(
-            due.iter()
-                .enumerate()
-                .filter_map(|(place, due)| Candidate::of(place, due, &intents, &book)),
-        );
+        let mut left = Candidate::all(due, &intents, &book);
         left.retain(|it| {
             decisions[it.place] = self.unless_newest(it, &intents, &book);
             decisions[it.place].is_none()
@@ -87,20 +101,18 @@ impl Instructor<'_> {
                 live.entry(thread.trade).or_default().push((thread.reference, slot));
             }
         }
-        if if_blocked == IfBlocked::Refuse {
-            let references = live.values().flatten().map(|&(reference, _)| reference);
-            let waived = waivers::holding(references, &book, history, self.session).await?;
-            for sides in live.values_mut() {
-                sides.retain(|(reference, _)| !waived.contains(reference));
-            }
-        }
+        let references = live.values().flatten().map(|&(reference, _)| reference);
+        let standings = match if_blocked {
+            IfBlocked::Wait => HashMap::new(),
+            IfBlocked::Refuse => waivers::standings(references, &book, self.session).await?,
+        };
         let mut left = left.iter().peekable();
         let mut messages = Vec::with_capacity(due.len());
         for (place, (Due { arrival, terms }, decision)) in due.iter().zip(decisions).enumerate() {
             let candidate = left.next_if(|it| it.place == place);
             let decision = decision.or_else(|| {
                 let it = candidate.expect("all others were refused");
-                match live.get(&it.thread.trade).and_then(|live| it.blocked_by(live)) {
+                match live.get(&it.thread.trade).and_then(|live| it.blocked_by(live, &standings)) {
                     Some(_) if if_blocked == IfBlocked::Wait => None,
                     Some(reason) => Some(Decision::Refused(reason)),
                     None => Some(self.take(it, history.messages.len() + messages.len(), &mut book)),
@@ -147,7 +159,16 @@ impl Instructor<'_> {
                      new TxId"
                 ),
             ),
-            (_, None, None) => None,
+            (_, None, None) => {
+                let (unknown, file) = intents.broken_link(it.thread)?;
+                refused(
+                    "INVL",
+                    format!(
+                        "Lnkgs: {unknown:?} may be the unreadable {file}, and so correct another instruction; \
+                         name that one too, or if there is none, use a new TxId and no link"
+                    ),
+                )
+            }
         }
     }
 
@@ -170,13 +191,23 @@ impl Instructor<'_> {
         let by_id = |it: &&Candidate| Retry { since: it.thread.versions[0].age, ..by_text(it) };
         let rivals = Rivals::of(intents, book);
         let resends = rivals.resends(&Vec::from_iter(retries.iter().map(by_id)));
-        let corrections = rivals.corrections(&Vec::from_iter(retries.iter().map(by_text)));
+        let by_texts = Vec::from_iter(retries.iter().map(by_text));
+        let (corrections, strangers) = (rivals.corrections(&by_texts), rivals.strangers(&by_texts));
         let refusal = |it: &&Candidate| {
             let same = resends.get(&by_id(it)).map(|file| (file, "the same terms"));
             let similar = corrections.get(&by_text(it)).map(|file| (file, "nearly the same terms"));
-            let (file, terms) = same.or(similar)?;
-            let remedy = "if they are two trades, give this a new TxId";
-            let text = format!("since this failed, {file} has come with {terms}; {remedy}");
+            let text = match same.or(similar) {
+                Some((file, terms)) => format!(
+                    "since this failed, {file} has come with {terms}; if they are two trades, give this a \
+                     new TxId"
+                ),
+                None if self.are_uncorrected => return None,
+                None => format!(
+                    "since this failed, other instructions have come, such as {}; remove this if one of them \
+                     corrects it, and else add --uncorrected",
+                    strangers.get(&by_text(it))?
+                ),
+            };
             Some((it.place, Reason::new("REFE", text)))
         };
         retries.iter().filter_map(refusal).collect()
@@ -204,6 +235,13 @@ impl Instructor<'_> {
 }
 
 impl<'a> Candidate<'a> {
+    fn all(due: &[Due<'a>], intents: &'a Intents, book: &Book) -> Vec<Self> {
+        due.iter()
+            .enumerate()
+            .filter_map(|(place, due)| Self::of(place, due, intents, book))
+            .collect()
+    }
+
     fn of(place: usize, due: &Due<'a>, intents: &'a Intents, book: &Book) -> Option<Self> {
         let (Ok(Request::Instruct(message)), &Ok(side)) = (&due.arrival.request, &due.terms) else {
             return None;
@@ -227,9 +265,33 @@ impl<'a> Candidate<'a> {
     }
 
     /// One that was meant as a correction must not become a second trade beside the first.
-    fn blocked_by(&self, live: &[(Reference, Slot)]) -> Option<Reason> {
-        let (other, _) = live.iter().find(|&&(_, slot)| Some(slot) != self.slot())?;
-        let remedy = "cancel that, unless it has settled; if it has expired or is another trade, use a new TxId and no link";
+    fn blocked_by(
+        &self,
+        live: &[(Reference, Slot)],
+        standings: &HashMap<Reference, Standing>,
+    ) -> Option<Reason> {
+        let mut others = live.iter().filter(|&&(_, slot)| Some(slot) != self.slot());
+        let (other, remedy) = others.find_map(|(other, _)| {
+            let remedy = match standings.get(other).unwrap_or(&Standing::Wanted) {
+                Standing::Cancelled => return None,
+                Standing::Wanted => {
+                    "cancel that, unless it has settled; if it has expired or is another trade, use a new \
+                     TxId and no link"
+                }
+                Standing::Asked => {
+                    "that can settle until the counterparty cancels it too; once it has, run --again"
+                }
+                Standing::Settled => {
+                    "that has settled, wholly or in part; instruct only what is left, with a new TxId and \
+                     no link"
+                }
+                Standing::Unknown => {
+                    "no validator shows how that has ended; run --again, or instruct what is left with a \
+                     new TxId and no link"
+                }
+            };
+            Some((other, remedy))
+        })?;
         Some(Reason::new("INVL", format!("Lnkgs: this would not replace {other:?}; {remedy}")))
     }
 }

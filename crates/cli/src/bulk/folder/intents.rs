@@ -23,6 +23,8 @@ pub(super) struct Intents<'a> {
     threads: Vec<Thread<'a>>,
     places: HashMap<Reference, usize>,
     trades: Vec<Trade<'a>>,
+    /// The last file that gave neither a `TxId` nor links.
+    unreadable: Option<&'a str>,
 }
 
 /// All that has been said under one `TxId`, or of it.
@@ -95,6 +97,7 @@ impl<'a> Intents<'a> {
                     let request = Withdrawal { file, age: run, unchecked };
                     intents.thread_mut(reference).requests.push(request);
                 }
+                (None, _) => intents.unreadable = Some(file),
                 _ => {}
             }
         }
@@ -115,7 +118,8 @@ impl<'a> Intents<'a> {
                     self.thread_mut(reference).add(version);
                     self.link(reference, &message.links, file);
                 }
-                (None, _) | (_, Decision::Dropped) => {}
+                (None, _) => self.unreadable = Some(file),
+                (_, Decision::Dropped) => {}
                 (_, Decision::Refused(reason)) if reason.code == CONTRADICTS => {}
                 (Some(Subject::Cancellation(reference)), _) => {
                     let request = Withdrawal { file, age, unchecked: None };
@@ -178,16 +182,27 @@ impl<'a> Intents<'a> {
 
     /// Whether it names `original`, or a correction of that.
     pub(super) fn corrects(&self, thread: &Thread, original: Reference) -> bool {
+        self.originals(thread).any(|it| it.reference == original)
+    }
+
+    /// If its links end only in `TxId`s that no instruction is known to have had: one of those, and a file that may
+    /// have had it.
+    pub(super) fn broken_link(&self, thread: &Thread) -> Option<(Reference, &'a str)> {
+        let file = self.unreadable?;
+        let ends = Vec::from_iter(self.originals(thread).filter(|it| it.originals.is_empty()));
+        ends.iter().all(|it| it.versions.is_empty()).then_some((ends.first()?.reference, file))
+    }
+
+    /// Those that it names, and that those name in turn.
+    fn originals(&self, thread: &Thread) -> impl Iterator<Item = &Thread<'a>> {
         let (mut reached, mut visited) = (thread.originals.clone(), HashSet::new());
-        while let Some(place) = reached.pop() {
-            if self.threads[place].reference == original {
-                return true;
-            }
+        std::iter::from_fn(move || {
+            let place = reached.pop()?;
             if visited.insert(place) {
                 reached.extend(&self.threads[place].originals);
             }
-        }
-        false
+            Some(&self.threads[place])
+        })
     }
 
     /// The run that saw the first instruction of its trade.

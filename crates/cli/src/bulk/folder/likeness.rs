@@ -39,6 +39,10 @@ impl Particulars {
         Self { member: Some(instruction.member), numbers, common_id }
     }
 
+    pub(super) fn has_common_id(&self) -> bool {
+        self.common_id.is_some()
+    }
+
     /// The term after the numbers is the `CmonId`.
     fn without(mut self, terms: &[usize]) -> Self {
         for &term in terms {
@@ -103,24 +107,42 @@ impl<'a> Rivals<'a> {
 
     /// The same for one that differs in one or two terms, unless that is the resend of another trade.
     pub(super) fn corrections(&self, retries: &[Retry]) -> HashMap<Retry, &'a str> {
-        let Some(earliest) = retries.iter().map(|retry| retry.since).min() else {
-            return HashMap::new();
-        };
-        let mut rejected = HashMap::<Particulars, Run>::new();
-        for rival in self.0.iter().filter(|rival| !rival.is_accepted) {
-            let first = rejected.entry(rival.terms).or_insert(rival.began);
-            *first = rival.began.min(*first);
-        }
-        let later = self.0.iter().filter(|rival| rival.came > earliest);
-        let (resends, others): (Vec<_>, Vec<_>) = later.partition(|rival| {
-            rejected.get(&rival.terms).is_some_and(|&first| first < rival.began)
-        });
+        let (resends, others) = self.later(retries);
         let mut found = self.of_any_version(retries, &resends);
         if !others.is_empty() {
             let pairs = (0..=NUMBERS).flat_map(|one| (0..one).map(move |other| [one, other]));
             found.extend(pairs.flat_map(|ignored| later_and_alike(retries, &others, &ignored)));
         }
         found
+    }
+
+    /// The same however many terms differ, unless their `CmonId`s say that they are two trades.
+    pub(super) fn strangers(&self, retries: &[Retry]) -> HashMap<Retry, &'a str> {
+        let (_, mut others) = self.later(retries);
+        others.sort_by_key(|rival| rival.began);
+        let by_common_id: HashMap<_, _> =
+            others.iter().map(|rival| (rival.terms.common_id, rival)).collect();
+        let find = |&retry: &Retry| {
+            let latest = match retry.terms.common_id {
+                None => [others.last(), None],
+                own => [own, None].map(|id| by_common_id.get(&id).copied()),
+            };
+            Some((retry, latest.into_iter().flatten().find(|it| it.began > retry.since)?.file))
+        };
+        retries.iter().filter_map(find).collect()
+    }
+
+    /// Those that came after any of the retries: the resends of rejected trades, and the others.
+    fn later(&self, retries: &[Retry]) -> (Vec<&Rival<'a>>, Vec<&Rival<'a>>) {
+        let earliest = retries.iter().map(|retry| retry.since).min();
+        let mut rejected = HashMap::<Particulars, Run>::new();
+        for rival in self.0.iter().filter(|rival| !rival.is_accepted) {
+            let first = rejected.entry(rival.terms).or_insert(rival.began);
+            *first = rival.began.min(*first);
+        }
+        let later = self.0.iter().filter(|rival| earliest.is_some_and(|run| rival.came > run));
+        later
+            .partition(|rival| rejected.get(&rival.terms).is_some_and(|&first| first < rival.began))
     }
 
     /// For each retry that has one, the file of a later resend with terms that its own trade has had.

@@ -1,54 +1,60 @@
-//! Whether a request to cancel still holds, if it had to wait for the counterparty's.
+//! What has come of a matched trade that the member has asked to cancel.
 //!
-//! The member may have taken it back since, or the trade may have settled.
+//! Its correction has the full quantity, so it may go only once the trade has ended with nothing delivered.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 
 use anyhow::{Context, Result};
-use tallyrun_protocol::{Mark, Outcome, Reference, Transaction};
+use futures::{StreamExt, stream};
+use tallyrun_protocol::{Change, Event, Instruction, Mark, Reference};
 
-use super::{book::Book, history::History};
-use crate::{
-    bulk::{fates::Fate, present::Present},
-    output, premises,
-    session::Session,
-};
+use super::book::Book;
+use crate::{premises, session::Session};
 
-/// Those of these `TxId`s whose waiver stands, or whose trade has since ended without settling.
-pub(super) async fn holding(
+const ENDS_AT_ONCE: usize = 32;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Standing {
+    /// The member has not given it up, or has taken that back.
+    Wanted,
+    /// It can settle until the counterparty asks too.
+    Asked,
+    Cancelled,
+    /// Wholly or in part.
+    Settled,
+    /// It has ended, and no validator has shown how.
+    Unknown,
+}
+
+/// For those of these `TxId`s for which the ledger has accepted a request.
+pub(super) async fn standings(
     references: impl Iterator<Item = Reference>,
     book: &Book,
-    history: &History<'_>,
     session: &Session,
-) -> Result<HashSet<Reference>> {
-    let waivers = Vec::from_iter(references.filter_map(|reference| {
-        let (entry, fate) = history.sent(book.given_up(reference)?)?;
-        match (&entry.transaction, fate) {
-            (Transaction::Waive(waiver), Fate::Certified { height, .. }) => {
-                Some((reference, **waiver, entry, height))
-            }
-            _ => None,
-        }
-    }));
-    let ids = waivers.iter().map(|(_, waiver, ..)| waiver.obligation).collect();
+) -> Result<HashMap<Reference, Standing>> {
+    let asked = references.filter(|&reference| book.given_up(reference).is_some());
+    let asked =
+        Vec::from_iter(asked.filter_map(|it| Some((it, book.latest(it)?.side.instruction))));
+    let ids = asked.iter().map(|(_, side)| premises::obligation_of(side)).collect();
     let owed = premises::agreed(ids, session).await;
-    let owed = owed.context("cannot find out whether a corrected trade is cancelled")?;
+    let owed = &owed.context("cannot find out whether a corrected trade is cancelled")?;
+    let standing = async |(reference, side): (Reference, Instruction)| {
+        let standing = match owed.get(&premises::obligation_of(&side)) {
+            Some(owed) if owed.remaining().size() != side.quantity.into() => Standing::Settled,
+            Some(owed) if premises::mark_of(owed, side.member) == Mark::None => Standing::Wanted,
+            Some(_) => Standing::Asked,
+            None => end_of(&side, session).await.unwrap_or(Standing::Unknown),
+        };
+        (reference, standing)
+    };
+    Ok(stream::iter(asked).map(standing).buffer_unordered(ENDS_AT_ONCE).collect().await)
+}
 
-    let mut present = Present::default();
-    for &(_, waiver, entry, height) in &waivers {
-        if !owed.contains_key(&waiver.obligation) {
-            present.watch(entry, Outcome::Pending, height);
-        }
-    }
-    if let Err(error) = present.ask(session).await {
-        output::note(format!(
-            "warning: cannot find out how a corrected trade has ended: {error:#}"
-        ));
-    }
-    let holding =
-        waivers.iter().filter(|(_, waiver, entry, _)| match owed.get(&waiver.obligation) {
-            Some(owed) => premises::mark_of(owed, waiver.member) != Mark::None,
-            None => matches!(present.of(entry, Outcome::Pending), Some("done" | "lapsed")),
-        });
-    Ok(holding.map(|&(reference, ..)| reference).collect())
+async fn end_of(side: &Instruction, session: &Session) -> Option<Standing> {
+    let id = premises::obligation_of(side);
+    let certified = session.client.obligation_end(id, side.member, session.timeout).await.ok()?;
+    let mut events = certified.notice.events.iter().filter_map(Event::obligation);
+    let (change, rest) = events.rfind(|(_, obligation)| obligation.id == id)?;
+    let is_untouched = change != Change::Settled && rest.remaining().size() == side.quantity.into();
+    Some(if is_untouched { Standing::Cancelled } else { Standing::Settled })
 }

@@ -69,10 +69,12 @@ fn a_file_that_is_cut_anywhere_is_refused_or_has_only_true_rows() {
         ("asset", "S101"),
         ("quantity", "1250"),
         ("cash", "12500.75"),
+        ("reference", "INV-12"),
+        ("to_reference", "ORDER-34"),
     ];
     for last in 0..cells.len() {
         let mut cells = cells;
-        cells.swap(last, 5);
+        cells.swap(last, 7);
         let row = cells.map(|(_, cell)| cell).join(",");
         let whole = format!("{}\r\n{row}\r\n{row}\r\n", cells.map(|(name, _)| name).join(","));
         let meant = rows(&whole).unwrap();
@@ -94,7 +96,6 @@ fn a_last_line_without_its_end_is_refused_only_where_it_could_go_on() {
         rows(&format!("{PAYMENTS},cash\n{row}")).unwrap();
     }
     rows(&format!("{INSTRUCTIONS},cash\ndeliver,{TERMS},free")).unwrap();
-    rows(&format!("{PAYMENTS},reference\ntransfer,1,2,S1,12,INV-1")).unwrap();
     for cells in ["USD,12", "USD,12.5", "USD,\"12", "S1,12", "id:0,12"] {
         let text = format!("{PAYMENTS}\r\n\r\ntransfer,1,2,{cells}");
         is_doubted(&text, "line 3: quantity: the file stops");

@@ -1,0 +1,103 @@
+//! Whether a file without a journal repeats one that has begun: as its copy, under a new name, or as a longer or a
+//! shorter cut of it.
+//!
+//! The ledger cannot tell, since two equal payments may both be meant. So this goes by the journals beside the
+//! file, and by the first rows of all that this user has sent.
+
+use std::{
+    fmt, fs,
+    path::{Path, absolute},
+};
+
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+use tallyrun_protocol::{Digest, Entry};
+
+use super::{journal, spool::Spool};
+use crate::session::Session;
+
+const ROWS_COMPARED: usize = 32;
+
+/// The error for a file that may repeat the one at this path.
+#[derive(Debug)]
+pub(super) struct Repeat(String);
+
+impl fmt::Display for Repeat {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(
+            formatter,
+            "this file begins with the same rows as {}, which has been submitted, so they may have been paid. \
+             Finish that one with its journal, and put only rows that it lacks into a new file. If all rows \
+             are to be paid once more, give --another",
+            self.0
+        )
+    }
+}
+
+impl std::error::Error for Repeat {}
+
+#[derive(PartialEq, Serialize, Deserialize)]
+pub(super) struct Beginning {
+    path: String,
+    /// Of the first rows that the ledger would take twice.
+    rows: Vec<Digest>,
+}
+
+impl Beginning {
+    pub(super) fn of(file: &Path, spool: &mut Spool) -> Result<Self> {
+        let rows = spool.entries()?.filter(|entry| !entry.as_ref().is_ok_and(is_taken_once));
+        let rows = rows.take(ROWS_COMPARED).map(|entry| Ok(Digest::of("bulk-row", &entry?)));
+        let path = fs::canonicalize(file)?.display().to_string();
+        Ok(Self { path, rows: rows.collect::<Result<_>>()? })
+    }
+
+    /// For a file that has no journal. `digest` is of its bytes.
+    pub(super) fn check(&self, file: &Path, digest: Digest, session: &Session) -> Result<()> {
+        for name in self.names() {
+            let Some(earlier) = session.memory.given(&name)? else { break };
+            self.check_against(serde_json::from_str(&earlier)?)?;
+        }
+        let neighbours = fs::read_dir(absolute(file)?.with_file_name(""));
+        for path in neighbours.into_iter().flatten().flatten().map(|entry| entry.path()) {
+            if journal::is_of(&path, session.network.network, digest) {
+                Err(Repeat(path.with_extension("").display().to_string()))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Once the file has a journal, since a run that was killed before that would find itself. Of two copies that
+    /// are submitted at once, this fails for one, unless it `may_repeat`.
+    pub(super) fn remember(&self, may_repeat: bool, session: &Session) -> Result<()> {
+        let own = serde_json::to_string(self)?;
+        for name in self.names() {
+            let first = match session.memory.given(&name)? {
+                Some(first) => first,
+                None => session.memory.first(&name, &own)?,
+            };
+            if first == own {
+                break;
+            } else if !may_repeat {
+                self.check_against(serde_json::from_str(&first)?)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Under these, in turn, the files with this first row are remembered.
+    fn names(&self) -> impl Iterator<Item = String> {
+        self.rows
+            .first()
+            .into_iter()
+            .flat_map(|row| (0..).map(move |nth| format!("{row}.{nth}.rows")))
+    }
+
+    fn check_against(&self, earlier: Self) -> Result<(), Repeat> {
+        let differs = self.rows.iter().zip(&earlier.rows).any(|(own, other)| own != other);
+        if differs { Ok(()) } else { Err(Repeat(earlier.path)) }
+    }
+}
+
+fn is_taken_once(entry: &Entry) -> bool {
+    entry.transaction.instruction().is_some_and(|(side, _)| side.trade.date().is_some())
+}

@@ -1,0 +1,157 @@
+"""No correction becomes a second trade, and no rejection is of something that the ledger has."""
+
+import itertools
+
+import pytest
+
+import tallyrun as t
+from desk import ISSUER, open_desk
+from devnet import eventually
+from folders import freeze, marks, match, offices, pending, rejected, sell
+from iso import APPLE, BAYER, TODAY
+
+MEMBERS = itertools.count(1)
+
+
+@pytest.fixture(scope="module")
+def desk(tmp_path_factory):
+    with open_desk(tmp_path_factory.mktemp("network"), "--no-settler") as desk:
+        for symbol in APPLE, BAYER:
+            desk.run(f"upkeep create-asset {symbol} --issuer {ISSUER}")
+        yield desk
+
+
+@pytest.fixture
+def pair(desk):
+    return offices(desk, next(MEMBERS), next(MEMBERS))
+
+
+class Sale:
+    """The trade `A`, of 10 shares, is matched, funded and due."""
+
+    def __init__(self, seller, buyer):
+        self.seller, self.buyer, self.desk = seller, buyer, seller.desk
+        sell(seller, buyer, "A", day=TODAY)
+        seller.send()
+        [side] = eventually(lambda: self.desk.client.pending_sides(seller.member))
+        self.id = match(side, buyer).hex()
+        self.desk.run(f"upkeep issue 10 {APPLE} --to {seller.account}")
+        self.desk.fund({(buyer.account, t.CASH): 90_00})
+        eventually(lambda: self.desk.owed(seller.member, due=True))
+
+    def do(self, step):
+        if step == "ask":
+            self.seller.cancel("A", "DELI")
+        own = f"waive {self.id} --member {self.seller.member}"
+        commands = {
+            "ask": self.seller.sending,
+            "stop": f"{own} --stop",
+            "withdraw": f"{own} --withdraw",
+            "grant": f"waive {self.id} --member {self.buyer.member}",
+            "part": f"settle {self.id}:9",
+            "settle": f"settle {self.id}",
+        }
+        self.desk.run(commands[step], [0, 3] if step == "ask" else [0])
+
+
+@pytest.mark.parametrize(
+    ("story", "refusal"),
+    [
+        ("ask grant", None),
+        ("grant ask", None),
+        ("stop ask grant", None),
+        ("ask", "can settle until the counterparty"),
+        ("ask withdraw", "cancel that"),
+        ("ask settle", "has settled, wholly or in part"),
+        ("ask part grant", "has settled, wholly or in part"),
+        ("part grant ask", "has settled, wholly or in part"),
+        ("part stop ask grant", "has settled, wholly or in part"),
+    ],
+)
+def test_a_matched_trade_is_corrected_only_once_all_of_it_is_cancelled(pair, story, refusal):
+    seller, sale = pair[0], Sale(*pair)
+    for step in story.split():
+        sale.do(step)
+    sell(*pair, "B", cash=89, link="A")
+    for options in "", "--again":
+        notes = sale.desk.complaint(f"{seller.sending} {options}", 3 if refusal else 0)
+        assert (refusal or "") in notes
+        assert pending(seller) == ([] if refusal else ["B"])
+
+
+def test_a_correction_that_came_with_its_request_goes_once_that_is_granted(pair):
+    seller, sale = pair[0], Sale(*pair)
+    sell(*pair, "B", cash=89, link="A")
+    sale.do("ask")
+    assert (pending(seller), rejected(seller)) == ([], {("sese.024", "B")})
+    sale.do("grant")
+    assert seller.send("--again") == {"A": "waived", "B": "pending", "cancel-A": "done"}
+
+
+def test_a_link_to_a_file_whose_txid_cannot_be_read_makes_no_second_trade(pair):
+    seller, _ = pair
+    sell(*pair, "A")
+    seller.send()
+    sell(*pair, "B", cash=900, link="A")
+    broken = seller.inbox / "B.xml"
+    broken.write_text(broken.read_text().replace("</Document>", ""))
+    sell(*pair, "C", cash=900, link="B")
+    assert "may be the unreadable B.xml" in seller.desk.complaint(seller.sending, 3)
+    broken.unlink()
+    sell(*pair, "D", cash=900, link="C")
+    assert seller.send("--again", 3) == {"A": "pending", "C": "refused", "D": "refused"}
+    sell(*pair, "D", cash=900, link="A")
+    seller.cancel("A", "DELI")
+    seller.send(status=3)
+    assert pending(seller) == ["D"]
+
+
+def test_again_takes_any_later_instruction_for_a_correction_until_it_is_told_otherwise(pair):
+    seller, _ = pair
+    freeze(seller)
+    sell(*pair, "A")
+    sell(*pair, "named", 3, 3, common_id="ONE")
+    seller.send(status=3)
+    freeze(seller, False)
+    sell(*pair, "B", 7, 7, isin=BAYER, day=TODAY, common_id="OTHER")
+    seller.send(status=3)
+    assert "such as B.xml" in seller.desk.complaint(f"{seller.sending} --again", 3)
+    assert pending(seller) == ["B", "named"]
+    seller.send("--again --uncorrected")
+    assert pending(seller) == ["A", "B", "named"]
+
+
+def test_again_does_not_reject_a_request_whose_mended_version_was_accepted(pair):
+    seller, sale = pair[0], Sale(*pair)
+    seller.cancel("A", "RECE", file="wrong")
+    seller.send(status=3)
+    sale.do("ask")
+    assert seller.send("--again", 3)["cancel-A"] == "pending"
+    assert len(list(seller.outbox.glob("*.xml"))) == 1
+
+
+@pytest.mark.parametrize("story", ["ask", "ask withdraw", "ask settle"])
+def test_a_trade_beside_its_request_is_not_called_unsent_after_the_journal_is_lost(pair, story):
+    seller, sale = pair[0], Sale(*pair)
+    for step in story.split():
+        sale.do(step)
+    before = marks(seller)
+    (seller.inbox / ".journal").unlink()
+    for options in "", "--again":
+        assert seller.send(options, 3)["A"] == "duplicate_instruction"
+        assert rejected(seller) == (set() if story == "ask" else {("sese.027", "A")})
+        assert marks(seller) == before
+
+
+def test_a_refused_correction_stays_refused_after_the_journal_is_lost(pair):
+    seller, _ = pair
+    for reference in "twin", "A":
+        sell(*pair, reference)
+        seller.send()
+    (seller.inbox / "twin.xml").unlink()
+    (seller.inbox / ".journal").unlink()
+    sell(*pair, "B", cash=89, link="A")
+    assert seller.send(status=3) == {"A": "duplicate_instruction", "B": "refused"}
+    seller.cancel("A", "DELI")
+    seller.send("--again", 3)
+    assert pending(seller) == ["B", "twin"]

@@ -1,0 +1,79 @@
+"""A bulk file that has been submitted pays nothing under another name, in whole or in part."""
+
+import shutil
+import subprocess
+
+import pytest
+
+import tallyrun as t
+from desk import open_desk
+
+
+@pytest.fixture(scope="module")
+def desk(tmp_path_factory):
+    with open_desk(tmp_path_factory.mktemp("network"), "--no-settler") as desk:
+        yield desk
+
+
+class Payroll:
+    """Three rows pay 1.00, 2.00 and 3.00 to a new account."""
+
+    def __init__(self, desk, folder):
+        self.desk, self.folder = desk, folder
+        [self.payee] = desk.empty_accounts(2)
+
+    def write(self, name, amounts=(1, 2, 3), end="\n"):
+        rows = (f"transfer,1,{self.payee},USD,{it}.00" for it in amounts)
+        (self.folder / name).parent.mkdir(exist_ok=True)
+        (self.folder / name).write_text(end.join(["kind,from,to,asset,quantity", *rows, ""]))
+        return f"submit {self.folder / name}"
+
+    def paid(self):
+        return int(self.desk.json(f"account {self.payee}")["account"]["holdings"][t.CASH]["amount"])
+
+    def change_machines(self):
+        shutil.rmtree(self.desk.network.folder / "tallyrun")
+
+
+@pytest.fixture
+def payroll(desk, tmp_path):
+    return Payroll(desk, tmp_path)
+
+
+def test_a_copy_is_paid_only_if_it_is_said_to_be_another(desk, payroll):
+    desk.run(original := payroll.write("day.csv"))
+    copy = payroll.write("elsewhere/copy.csv", end="\r\n")
+    assert "day.csv" in desk.complaint(copy)
+    (payroll.folder / "day.csv.journal").unlink()
+    assert "--another" in desk.complaint(original)
+    assert payroll.paid() == 6_00
+    for options in "--another", "--another", "":
+        desk.run(f"{copy} {options}")
+    desk.run(payroll.write("other.csv", (1, 2, 4)))
+    assert payroll.paid() == 6_00 + 6_00 + 7_00
+
+
+def test_a_renamed_file_is_known_by_the_journal_beside_it(desk, payroll):
+    desk.run(payroll.write("day.csv"))
+    (payroll.folder / "day.csv").unlink()
+    payroll.change_machines()
+    assert "day.csv" in desk.complaint(renamed := payroll.write("done.csv"))
+    (payroll.folder / "day.csv.journal").rename(payroll.folder / "done.csv.journal")
+    desk.run(renamed)
+    assert payroll.paid() == 6_00
+
+
+def test_of_copies_that_are_submitted_at_once_one_is_paid(desk, payroll):
+    copies = [payroll.write(f"{it}/day.csv") for it in range(6)]
+    runs = [desk.start(it, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) for it in copies]
+    assert sorted(it.wait() for it in runs) == [0, 1, 1, 1, 1, 1]
+    for copy, run in zip(copies, runs, strict=True):
+        desk.run(copy, [run.returncode])
+    assert payroll.paid() == 6_00
+
+
+@pytest.mark.parametrize(("first", "second"), [((1, 2), (1, 2, 3)), ((1, 2, 3), (1, 2))])
+def test_a_cut_file_and_the_whole_one_pay_no_row_twice(desk, payroll, first, second):
+    desk.run(payroll.write("first.csv", first))
+    assert "first.csv" in desk.complaint(payroll.write("second.csv", second))
+    assert payroll.paid() == 100 * sum(first)
