@@ -8,6 +8,7 @@ import pytest
 import tallyrun as t
 from desk import ISSUER, VENUE, open_desk
 from devnet import eventually
+from known_issue import KnownIssue
 from readers import Postgres
 from tallyrun._codec import U64, encode
 from tallyrun._hashing import digest
@@ -105,3 +106,32 @@ def test_claims_without_a_name_keep_their_ids_and_are_paid_once(company):
     for member in 2, 3:
         desk.run(f"submit again/claims-{member}.csv", [3])
     assert (company.cash(), desk.owed(due=True)) == ([1_000_00, 0], [])
+
+
+def test_the_export_shows_a_named_dividend_to_another_machine(company):
+    desk = company.desk
+    desk.run(f"{company.dividend(101, 'named')} --event Q1")
+    company.pay("named")
+    buyers = company.postgres.create()
+    desk.run(f"export --once --member 2 --postgres {buyers}")
+    desk.run(f"export --once --postgres {company.books}")
+    for books in company.books, buyers:
+        for options in "", "--same", "--event q1":
+            company.change_machines()
+            refusal = desk.complaint(f"{company.dividend(101, 'twice', books)} {options}")
+            assert "has been sent with an" in refusal
+    assert not (desk.network.folder / "twice").exists()
+    desk.run(f"{company.dividend(101, 'checked', buyers)} --event Q1")
+    assert company.claims("checked") == company.claims("named")
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="FI36")
+def test_two_unpaid_dividends_from_two_machines_share_no_claim(company):
+    desk = company.desk
+    desk.run(company.dividend(101, "ordinary"))
+    special = company.dividend(104, "special")
+    company.change_machines()
+    desk.run(special, [0, 1])
+    [claim] = company.claims("ordinary")
+    if (desk.network.folder / "special").exists() and claim in company.claims("special"):
+        raise KnownIssue

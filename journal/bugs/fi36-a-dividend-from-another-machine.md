@@ -8,6 +8,17 @@ State: open
 
 **Cause.** These checks go by the state folder of the user. The export is searched only for payments of a dividend without a name.
 
-**Fix.** None has been tried. Give every dividend an `--event`, and always the same one.
+**What is mended.** A name now changes only the end of each reference. So the export shows any machine the payments or claims of a dividend with the same terms, under any name or none, and the command refuses without `--another`.
+That also catches `q1` beside `Q1`. `test_the_export_shows_a_named_dividend_to_another_machine` fails without it.
 
-**Tests.** In `tests/test_folder_known_issues.py`, expected to fail: `test_a_dividend_paid_with_a_name_is_refused_without_it_on_another_machine` and `test_two_unpaid_dividends_from_two_machines_share_no_claim`.
+**What is left.** Two dividends without a name and with the same terms still share their claims, if two machines write them before either is sent. The second claim then fails as `duplicate_instruction`, and is not paid.
+Neither run has anything by which it could know of the other. These were weighed:
+
+| Option | Verdict |
+|---|---|
+| Put the paying account into a claim's id | A member on 0.4.0 would arrive at other ids, and a claim that was paid could be paid again. One payer's two dividends would still meet |
+| Refuse every dividend without a name | It closes the gap, and ends every script that follows the manual of 0.4.0. It is left for a release that may do so |
+
+Give every dividend an `--event`. To mend a shared claim, work the second out with `--another` and a name, and send only its claims.
+
+**Tests.** In `tests/test_twin_dividends.py`, expected to fail: `test_two_unpaid_dividends_from_two_machines_share_no_claim`.

@@ -19,7 +19,7 @@ use serde_json::json;
 use tallyrun_export::{DatabaseUrl, Debt, Holder};
 use tallyrun_protocol::{AccountId, AssetId, Digest, Instruction, Timestamp};
 
-use self::twins::Dividend;
+use self::twins::{Dividend, Stems};
 use crate::{
     assets::{self, Assets, Unit},
     dates::SettlementDate,
@@ -29,6 +29,9 @@ use crate::{
     output::{Exit, Output},
     session::{Connection, Session},
 };
+
+/// So many characters of a claim's reference do not depend on the dividend's name.
+const CLAIM_STEM: usize = 21;
 
 /// Work out a dividend or a split from the export, and write the files that pay it. It sends nothing
 ///
@@ -62,7 +65,7 @@ pub(crate) struct Args {
     /// It has no name, and is the one that was written or paid before. Its payments must not be sent again
     #[arg(long, conflicts_with = "event")]
     same: bool,
-    /// It is not the one with this time and rate that was written or paid before, where only one of the two has a name
+    /// It is not the one with this time and rate that was written or paid before under another name, or under none
     #[arg(long)]
     another: bool,
     /// Where to write the files
@@ -122,7 +125,10 @@ struct Distribution {
     rate: Rate,
     paid_in: AssetId,
     record_time: Timestamp,
-    id: Digest,
+    /// The hash of its assets, its record time and its rate.
+    terms: Digest,
+    /// What its name, if it has one, adds to each reference.
+    suffix: String,
     /// By name.
     files: BTreeMap<String, String>,
 }
@@ -149,10 +155,15 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<Exit> {
         .context("the rate has too many digits")?;
     let terms =
         Digest::of("distribution", &(held.asset, paid.asset, record_time, rate.paid, rate.per));
-    let id =
-        args.event.as_ref().map_or(terms, |name| Digest::of("named-distribution", &(terms, name)));
-    let mut distribution =
-        Distribution { rate, paid_in: paid.asset, record_time, id, files: BTreeMap::new() };
+    let suffix = args.event.as_deref().map(twins::suffix).unwrap_or_default();
+    let mut distribution = Distribution {
+        rate,
+        paid_in: paid.asset,
+        record_time,
+        terms,
+        suffix,
+        files: BTreeMap::new(),
+    };
 
     let all_held = register.holders.iter().map(|holder| holder.amount).sum();
     let due = rate.of(all_held)?;
@@ -162,8 +173,8 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<Exit> {
     let (payments, sum) = distribution.pay(args.from, &others)?;
     let claims = distribution.claim(&register.debts, &session).await?;
     let has_begun = distribution.has_begun_in(&args.out)?;
-    let reference = &reference(terms);
-    let dividend = Dividend { id: terms, reference, from: args.from, payer, folder: &args.out };
+    let stems = distribution.stems(&register.debts);
+    let dividend = Dividend { id: terms, stems, from: args.from, payer, folder: &args.out };
     if !(has_begun || args.another)
         && let Some(other) =
             dividend.namesake(args.event.as_deref(), &export, session.memory).await?
@@ -216,15 +227,25 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<Exit> {
     Ok(Exit::Done)
 }
 
-/// That of each payment of the distribution with this id.
-fn reference(id: Digest) -> String {
-    format!("ENT-{:.12}", id.to_string())
-}
-
 impl Distribution {
+    fn payment_stem(&self) -> String {
+        format!("ENT-{:.12}", self.terms.to_string())
+    }
+
+    /// The reference that the claim on this obligation has without a name.
+    fn plain_claim(&self, obligation: Digest) -> String {
+        format!("CLAIM-{:.24}", Digest::of("claim", &(self.terms, obligation)).to_string())
+    }
+
+    fn stems(&self, debts: &[Debt]) -> Stems {
+        let first = debts.iter().find(|debt| self.rate.of(debt.amount).is_ok_and(|it| it > 0));
+        let claim = first.map(|debt| self.plain_claim(debt.obligation)[..CLAIM_STEM].into());
+        Stems { payment: self.payment_stem(), claim }
+    }
+
     /// Returns how many payments there are, and their sum.
     fn pay(&mut self, from: AccountId, holders: &[Holder]) -> Result<(u64, u128)> {
-        let reference = reference(self.id);
+        let reference = self.payment_stem() + &self.suffix;
         let asset = self.paid_in;
         let mut count = 0;
         let mut sum = 0;
@@ -258,8 +279,8 @@ impl Distribution {
         for &Debt { obligation, from, to, amount } in debts {
             let amount @ 1.. = self.rate.of(amount)? else { continue };
             count += 1;
-            let name =
-                format!("CLAIM-{:.24}", Digest::of("claim", &(self.id, obligation)).to_string());
+            let mut name = self.plain_claim(obligation);
+            name.replace_range(CLAIM_STEM..CLAIM_STEM + self.suffix.len(), &self.suffix);
             let rest = format!("id:{},{amount},{name}", self.paid_in);
             let (debtor, creditor) = (member_of(from)?, member_of(to)?);
             if debtor == creditor {

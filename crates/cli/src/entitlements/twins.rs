@@ -2,7 +2,8 @@
 //!
 //! The id of one without a name comes from its assets, its record time and its rate, so that each member arrives at
 //! it alone. The ledger takes a claim's id once, so a second dividend with those terms would pay no claims.
-//! A name changes the id, so one dividend that is worked out both with and without it would be paid twice.
+//! A name changes the end of each reference, so one dividend that is worked out under two names, or also under
+//! none, would be paid twice. The export shows that by the references' beginnings.
 
 use std::path::{Path, absolute};
 
@@ -16,12 +17,29 @@ use crate::memory;
 /// As it is without a name.
 pub(super) struct Dividend<'a> {
     pub id: Digest,
-    /// That of each of its payments.
-    pub reference: &'a str,
+    pub stems: Stems,
     pub from: AccountId,
     /// The member whose account that is.
     pub payer: PartyId,
     pub folder: &'a Path,
+}
+
+/// How references begin, whatever the name.
+pub(super) struct Stems {
+    /// Without a name, it is all of each payment's.
+    pub payment: String,
+    /// That of one claim, for a member's part that has no payment.
+    pub claim: Option<String>,
+}
+
+/// What follows a stem.
+pub(super) fn suffix(event: &str) -> String {
+    format!("-{:.8}", Digest::of("named-distribution", &event).to_string())
+}
+
+#[derive(Deserialize)]
+struct Sent {
+    reference: String,
 }
 
 #[derive(Deserialize)]
@@ -47,21 +65,45 @@ impl Dividend<'_> {
         Ok(self.paid_before(export, is_a_check.then_some(self.from)).await?.or(written))
     }
 
-    /// What points to one with these terms that has a name where `event` is none, or the reverse.
+    /// What points to one with these terms whose name, or lack of one, differs from `event`.
     pub(super) async fn namesake(
         &self,
         event: Option<&str>,
         export: &Reading,
         memory: memory::Folder,
     ) -> Result<Option<String>> {
-        if event.is_none() {
-            let name = memory.given(&format!("{}.event", self.id))?;
-            return Ok(name.map(|name| format!("has been written with --event {name}")));
+        let name = memory.given(&format!("{}.event", self.id))?;
+        if let Some(name) = name.filter(|name| Some(&**name) != event) {
+            return Ok(Some(format!("has been written with --event {name}")));
         }
-        let written =
-            memory.given(&format!("{}.payer", self.id))?.map(|_| "has been written".into());
-        let found = self.paid_before(export, None).await?.or(written);
-        Ok(found.map(|found| format!("{found} without a name")))
+        if event.is_some() {
+            let written =
+                memory.given(&format!("{}.payer", self.id))?.map(|_| "has been written".into());
+            if let Some(found) = self.paid_before(export, None).await?.or(written) {
+                return Ok(Some(format!("{found} without a name")));
+            }
+        }
+        let own = event.map(suffix);
+        for stem in [&self.stems.payment].into_iter().chain(&self.stems.claim) {
+            let query = format!(
+                "SELECT DISTINCT reference FROM transactions
+                 WHERE reference BETWEEN '{stem}' AND '{stem}~'
+                   AND outcome IN ('settled', 'pending', 'matched') ORDER BY 1"
+            );
+            let sent = export.rows::<Sent>(&query).await?;
+            let suffixes = sent.iter().filter_map(|sent| sent.reference.strip_prefix(stem));
+            let suffixes = Vec::from_iter(suffixes.map(|it| it.starts_with('-').then_some(it)));
+            // Whoever sent it under this very name has said that it is another.
+            if let Some(other) = suffixes.first().filter(|_| !suffixes.contains(&own.as_deref())) {
+                let name = match (other, event) {
+                    (None, _) => "without a name",
+                    (Some(_), None) => "with an --event",
+                    (Some(_), Some(_)) => "with another --event",
+                };
+                return Ok(Some(format!("has been sent {name}")));
+            }
+        }
+        Ok(None)
     }
 
     pub(super) fn remember_name(&self, event: &str, memory: memory::Folder) -> Result<()> {
@@ -95,7 +137,7 @@ impl Dividend<'_> {
         let query = format!(
             "SELECT DISTINCT from_account FROM transactions
              WHERE reference = '{}' AND kind = 'transfer' AND outcome = 'settled' ORDER BY 1",
-            self.reference
+            self.stems.payment
         );
         let payments = export.rows::<Payment>(&query).await?;
         let twin = payments.iter().find(|paid| Some(paid.from_account) != except_from);
