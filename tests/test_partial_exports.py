@@ -173,7 +173,7 @@ def test_advices_refuse_a_snapshot_that_hides_parts_nets_or_requests(desk, postg
     assert "1 obligations that were due" in refusal and "1 nets" in refusal
     assert "a request to cancel" in desk.complaint(late.advising(18, "old"))
     told = late.advices(18, "new", f"--from-opening {int(file.stem)}")
-    assert "BEGUN: DELI 400 CRDT 400.00 USD" in told
+    assert "BEGUN: DELI 400 CRDT 400.00 USD PARC" in told
 
 
 def test_a_migration_finds_what_each_obligation_was_at_the_opening(desk, postgres):
@@ -203,3 +203,19 @@ def test_no_command_reads_an_export_that_ends_in_another_history(desk, postgres)
     dividend = f"entitlements S1 --at {in_seconds(-1)} --rate 1 --from 0"
     for words in "iso advices --member 1", "iso statements --member 1", dividend:
         assert "another history" in desk.complaint(f"{words} --postgres {books.url} --out false")
+
+
+@pytest.mark.parametrize(("members", "member"), [((22, 23), 22), ((24, 25), 25)])
+def test_parts_from_before_the_snapshot_count_in_a_confirmation(desk, postgres, members, member):
+    market = Market(desk, *members)
+    begun, untouched = market.trade("BEGUN", 1_000), market.trade("UNTOUCHED", 70)
+    market.settle(begun, 600)
+    file = snapshot(desk)
+    for obligation, part in (begun, 100), (begun, 0), (untouched, 0):
+        market.settle(obligation, part)
+    whole = Books(desk, postgres).advices(member, f"all-{member}")
+    late = Books(desk, postgres, f"--snapshot {file}")
+    told = late.advices(member, f"rest-{member}", f"--from-opening {int(file.stem)}")
+    confirmations = {gist: text for gist, text in told.items() if "USD" in gist}
+    assert [it.split()[-1] for it in confirmations] == ["PAIN", "PARC", "USD"]
+    assert confirmations.items() <= whole.items()

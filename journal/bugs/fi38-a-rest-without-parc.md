@@ -1,6 +1,6 @@
 # FI38: With `--from-opening`, the last part of a trade is confirmed without `PARC`
 
-State: open
+State: fixed
 
 **Who found it.** The developer who mended [FI20](fi20-trades-of-a-snapshot.md).
 
@@ -8,6 +8,9 @@ State: open
 
 **Cause.** A snapshot has only what remains of an obligation, and not whether a part has settled.
 
-**Fix.** None has been tried. The export would need more than the snapshot has. Without `--from-opening` the command refuses. Export from the genesis or an earlier snapshot, or reconcile with a statement.
+**Fix.** The member's certified notices have what the snapshot lacks, so they are read from the time at which the obligation fell due. The confirmation then equals that from an export of the genesis.
+If validators have pruned them, nobody can know, and the message says so.
 
-**Tests.** In `tests/test_folder_known_issues.py`, expected to fail: `test_the_rest_of_a_trade_that_began_before_the_snapshot_is_confirmed_as_a_rest`.
+**Tests.** `test_parts_from_before_the_snapshot_count_in_a_confirmation` in `tests/test_partial_exports.py`, which fails without the fix. `tests/test_folder_pruned.py` has the pruned case.
+
+**Cost.** A run that confirms such an obligation reads the member's notices from then up to the snapshot.

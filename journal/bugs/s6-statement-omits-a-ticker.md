@@ -1,9 +1,16 @@
 # S6: Statements that are marked complete lack a security whose symbol is a currency's code
 
-State: open
+State: fixed
 
-**Who found it.** The tester of suspected faults. No fix has been tried; what follows is that report.
+**Who found it.** The tester of suspected faults.
 
-**Cause.** `outgoing/directory.rs` takes such a symbol for a currency.
+**How it showed.** Statements marked `COMP` lacked 500 shares of `AMD`, which is also the code of the Armenian dram.
 
-**Test.** [`s6_statement_omits_a_ticker.py`](../../tests/known-bugs/s6_statement_omits_a_ticker.py), which is expected to fail.
+**Cause.** The ledger does not say what an asset is, and the symbol alone decided.
+
+**Fix.** A currency must also have that currency's decimals. All else is listed, and the table of names can say either. Listing all but asset 0 would put euros into every statement.
+Going by whether the member has ever paid in an asset would change a statement from day to day.
+
+**Tests.** In `tests/test_iso20022_answers.py`, `test_statements_have_a_security_whose_ticker_is_a_currencys_code`. It fails without the fix.
+
+**Cost.** A currency with unusual decimals needs a row `currency` among the names. A security with both the code and the decimals of a currency cannot be told from it, and still needs its row `security`.

@@ -71,7 +71,7 @@ pub(crate) async fn run(command: Command, output: Output) -> Result<Exit> {
     let resolve = async |assets: &Assets| {
         Ok((assets.party(target.member)?, names::read(target.names.as_deref(), assets)?))
     };
-    let (_, (member, names)) = Assets::naming(&session, resolve).await?;
+    let (assets, (member, names)) = Assets::naming(&session, resolve).await?;
     let database = target.postgres.database()?;
     // First, since the wait for another writer would leave this one's reading behind it.
     let outbox = Outbox::open(&target.out)?;
@@ -80,6 +80,7 @@ pub(crate) async fn run(command: Command, output: Output) -> Result<Exit> {
         member,
         export: &export,
         names: &names,
+        settlement_time_ms: assets.settlement_time_ms,
         client: &session.client,
         timeout: session.timeout,
     };

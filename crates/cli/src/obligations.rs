@@ -9,10 +9,10 @@ use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use serde_json::json;
-use tallyrun_client::Listed;
+use tallyrun_client::{Fail, Listed};
 use tallyrun_protocol::{
     Account, AccountId, CertifiedAccount, Digest, DuePlace, Mark, Obligation,
-    api::{ListedObligation, ObligationFilter, PartyStatus},
+    api::{ListedObligation, ObligationFilter},
 };
 
 use self::reasons::Reason;
@@ -75,31 +75,45 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
         return funding::show(filter, until, &session, &assets, output).await;
     }
     let (mut listed, limit) = (Vec::new(), args.limit as usize);
-    let height = loop {
+    let first_page = filter;
+    let mut heights = BTreeSet::new();
+    loop {
         let Listed { height, list } = page(filter, &session).await?;
+        heights.insert(height);
         listed.extend(&list);
         filter.after = list.last().map(|last| last.place);
         if list.len() < ListedObligation::PAGE || listed.len() > limit {
-            break height;
+            break;
         }
-    };
+    }
     let has_more = listed.drain(limit.min(listed.len())..).next().is_some();
     let next =
         listed.last().filter(|_| has_more).map(|last: &ListedObligation| last.place.to_string());
 
-    let fails = listed.iter().filter(|listed| listed.obligation.due_since.is_some());
-    let accounts =
-        accounts(fails.flat_map(|fail| fail.obligation.sides()).map(|side| side.account), &session)
-            .await?;
-    let parties =
-        session.client.list::<Vec<PartyStatus>>("/v1/parties", session.timeout).await?.list;
-    let line = |listed: ListedObligation| Line {
-        listed,
-        reasons: reasons::of(&listed.obligation, member, &accounts, &parties),
+    let due = listed.iter().filter(|listed| listed.obligation.due_since.is_some());
+    let mut fails = HashMap::new();
+    if let Some(last) = due.clone().next_back() {
+        let accounts = due.flat_map(|it| it.obligation.sides()).map(|side| side.account).collect();
+        let read = session.client.fails(accounts, first_page, Some(last.place), session.timeout);
+        let read = read.await.context("cannot find out why they fail; see `tallyrun status`")?;
+        heights.insert(read.height);
+        fails = read.list;
+    }
+    let line = |listed: ListedObligation| {
+        if listed.obligation.due_since.is_none() {
+            return Some(Line { listed, reasons: Vec::new() });
+        }
+        let Fail { obligation, reasons } = fails.remove(&listed.obligation.id)?;
+        let reasons = reasons.into_iter().map(|(side, reason)| Reason::new(side, reason, member));
+        Some(Line { listed: ListedObligation { obligation, ..listed }, reasons: reasons.collect() })
     };
-    let lines = Vec::from_iter(listed.into_iter().map(line));
+    let lines = Vec::from_iter(listed.into_iter().filter_map(line));
 
-    output::note(format!("at height {height}, as one validator says"));
+    let when = match &Vec::from_iter(heights)[..] {
+        [first, .., last] => format!("each at a height from {first} to {last}"),
+        heights => format!("at height {}", heights[0]),
+    };
+    output::note(format!("{when}, as one validator says"));
     let mut text = format!("obligations: {}", lines.len());
     text.extend(lines.iter().map(|line| line.text(&assets)));
     text.extend(next.as_ref().map(|place| format!("\nThere are more: add --after {place}")));

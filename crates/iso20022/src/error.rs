@@ -8,6 +8,8 @@ use tallyrun_protocol::{AccountId, Height};
 pub enum Error {
     #[error(transparent)]
     Export(#[from] tallyrun_export::Error),
+    #[error("cannot read what the export lacks; see `tallyrun status`")]
+    Network(#[from] tallyrun_client::ReadError),
     #[error("cannot use the folder {}: {}", .0.display(), .1)]
     Folder(PathBuf, io::Error),
     #[error(

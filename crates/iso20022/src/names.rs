@@ -1,6 +1,9 @@
 //! What a member's messages call the ledger's parties, accounts and securities.
 
-use std::{collections::HashMap, hash::Hash};
+use std::{
+    collections::{HashMap, HashSet},
+    hash::Hash,
+};
 
 use tallyrun_protocol::{AccountId, AssetId, PartyId};
 
@@ -13,6 +16,8 @@ pub struct Names {
     pub securities: Aliases<AssetId>,
     /// Those of them whose quantity is a face amount, and not a number of units.
     pub bonds: Aliases<AssetId>,
+    /// What statements take for cash, whatever its symbol and its decimals.
+    pub currencies: HashSet<AssetId>,
 }
 
 /// A thing may have several names, of which the first is written.

@@ -30,7 +30,9 @@ pub struct Source<'a> {
     pub member: PartyId,
     pub export: &'a Reading,
     pub names: &'a Names,
-    /// For the others' balances, which one member's part lacks.
+    /// The time of day, UTC, that a bare settlement date means.
+    pub settlement_time_ms: u64,
+    /// For what one member's part, or a snapshot, lacks.
     pub client: &'a Client,
     pub timeout: Duration,
 }

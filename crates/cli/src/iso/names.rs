@@ -20,6 +20,7 @@ const KINDS: &[(&str, Kind)] = &[
     ("account", Kind::Account),
     ("security", Kind::Security),
     ("bond", Kind::Bond),
+    ("currency", Kind::Currency),
 ];
 
 #[derive(Clone, Copy, PartialEq)]
@@ -28,6 +29,7 @@ enum Kind {
     Account,
     Security,
     Bond,
+    Currency,
 }
 
 pub(crate) fn read(path: Option<&Path>, assets: &Assets) -> Result<Names> {
@@ -41,6 +43,12 @@ pub(crate) fn read(path: Option<&Path>, assets: &Assets) -> Result<Names> {
                 names.parties.add(&name, assets.party(cells.required("ledger")?).context("ledger")?)
             }
             Kind::Account => names.accounts.add(&name, cells.required("ledger")?),
+            Kind::Currency => {
+                let symbol = cells.required::<Symbol>("ledger")?.to_string();
+                ensure!(name == symbol, "name: a currency goes by its symbol, `{symbol}`");
+                names.currencies.insert(assets.unit(&symbol).context("ledger")?.asset);
+                Ok(())
+            }
             kind @ (Kind::Security | Kind::Bond) => {
                 ensure!(
                     is_isin(&name),

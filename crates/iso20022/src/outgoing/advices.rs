@@ -125,7 +125,7 @@ impl Source<'_> {
         let mut trades = self.inherited_trades(first).await?;
         trades.extend(self.own_trades(&open).await?);
         trades.extend(self.own_trades(&new).await?);
-        self.find_what_the_others_lack(&mut trades).await;
+        self.explain_fails(&mut trades).await?;
         Ok(trades)
     }
 }

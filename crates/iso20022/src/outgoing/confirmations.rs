@@ -4,7 +4,8 @@ use std::collections::{BTreeSet, HashMap};
 
 use serde::Deserialize;
 use tallyrun_protocol::{
-    AccountId, AssetId, Digest, Height, PartyId, Reference, Side, Timestamp, TradeId,
+    AccountId, AssetId, Change, Digest, Event, Height, Obligation, PartyId, Reference, Side,
+    Timestamp, TradeId,
 };
 
 use super::{
@@ -31,7 +32,9 @@ struct Settlement {
     currency: AssetId,
     /// Whether a part has settled before.
     has_begun: bool,
-    /// These two are unknown if it fell due before the export began.
+    whole: bool,
+    due_since: Timestamp,
+    /// The export lacks these two if it fell due before the opening.
     due_quantity: Option<i128>,
     due_cash: Option<i128>,
     remaining_quantity: i128,
@@ -58,6 +61,7 @@ impl Source<'_> {
             "SELECT height, index, (extract(epoch FROM time) * 1000)::bigint AS time,
                     encode(id, 'hex') AS obligation, trade, reference, account, counterparty, asset, currency,
                     (extract(epoch FROM settle_at) * 1000)::bigint AS settle_at,
+                    (extract(epoch FROM due_since) * 1000)::bigint AS due_since, whole,
                     -sign * event.quantity AS remaining_quantity, sign * event.cash AS remaining_cash,
                     -sign * due_quantity AS due_quantity, sign * due_cash AS due_cash, has_begun
              FROM obligation_events AS event
@@ -74,7 +78,8 @@ impl Source<'_> {
              ORDER BY height, index, id, account",
             self.member
         );
-        let settlements: Vec<Settlement> = self.export.rows(&query).await?;
+        let mut settlements: Vec<Settlement> = self.export.rows(&query).await?;
+        self.add_earlier_parts(&mut settlements).await?;
         let accounts = BTreeSet::from_iter(settlements.iter().map(|settlement| settlement.account));
         let accounts = Vec::from_iter(accounts.iter().map(AccountId::to_string)).join(",");
         let query = format!(
@@ -97,9 +102,49 @@ impl Source<'_> {
         }
         Ok(())
     }
+
+    /// What the export's snapshot hides is in the member's notices, as far as validators still hold those.
+    async fn add_earlier_parts(&self, settlements: &mut [Settlement]) -> Result<(), Error> {
+        let mut unclear = HashMap::<_, Vec<_>>::new();
+        for settlement in settlements.iter_mut().filter(|it| it.may_hide_parts()) {
+            unclear.entry(settlement.obligation).or_default().push(settlement);
+        }
+        let Some(since) = unclear.values().flatten().map(|it| it.due_since).min() else {
+            return Ok(());
+        };
+        let &Self { client, member, timeout, .. } = self;
+        let numbers = client.notices_since(member, |it| it.time >= since, timeout).await?.numbers;
+        let mut notices = client.notices(member, numbers.start);
+        for _ in numbers {
+            let certified = notices.next(timeout).await?;
+            if certified.height() > self.export.opening.height {
+                break;
+            }
+            for (change, owed) in certified.notice.events.iter().filter_map(Event::obligation) {
+                for settlement in unclear.get_mut(&owed.id).into_iter().flatten() {
+                    settlement.recall(change, owed);
+                }
+            }
+        }
+        Ok(())
+    }
 }
 
 impl Settlement {
+    fn may_hide_parts(&self) -> bool {
+        !self.whole && self.due_quantity.is_none()
+    }
+
+    /// An event from before the export's opening.
+    fn recall(&mut self, change: Change, owed: &Obligation) {
+        self.has_begun |= change == Change::Settled;
+        if change == Change::Due {
+            let sign = if self.account == owed.low.account { 1 } else { -1 };
+            self.due_quantity = Some(-sign * owed.quantity);
+            self.due_cash = Some(sign * owed.cash);
+        }
+    }
+
     fn confirmation(&self, quantity: i128, cash: i128, directory: &Directory) -> Message {
         let Self { asset, currency, has_begun, .. } = *self;
         // A net can be a bare payment, whose payee stands where a seller would.
@@ -110,6 +155,10 @@ impl Settlement {
             self.due_quantity.map(|due| due - quantity - self.remaining_quantity);
         let earlier_cash = self.due_cash.map_or(0, |due| due - cash - self.remaining_cash);
         let part = if has_rest { Some("PAIN") } else { has_begun.then_some("PARC") };
+        let doubt = (self.may_hide_parts() && !has_begun)
+            .then(|| "earlier parts may have settled, of which no record is left".to_owned());
+        let remarks = directory.cash_in_words(currency, cash).into_iter().chain(doubt);
+        let remarks = remarks.reduce(|first, second| format!("{first}; {second}"));
         Message::new("sese.025.001.11", "SctiesSttlmTxConf", |xml| {
             xml.within("TxIdDtls", |xml| {
                 xml.reference("AcctOwnrTxId", self.reference);
@@ -121,9 +170,9 @@ impl Settlement {
             xml.optional("AddtlParams/PrtlSttlm", part);
             xml.within("TradDtls", |xml| {
                 xml.optional("TradId", self.trade);
-                xml.date("SttlmDt/Dt/Dt", self.settle_at);
+                directory.settlement_date(xml, self.settle_at);
                 xml.text("FctvSttlmDt/Dt/DtTm", xml::show(self.time));
-                xml.optional("SttlmInstrPrcgAddtlDtls", directory.cash_in_words(currency, cash));
+                xml.optional("SttlmInstrPrcgAddtlDtls", remarks);
             });
             directory.security(xml, asset);
             xml.within("QtyAndAcctDtls", |xml| {

@@ -4,9 +4,12 @@ use std::collections::HashMap;
 
 use iso_currency::Currency;
 use serde::Deserialize;
-use tallyrun_protocol::{AccountId, AssetId, PartyId, Side};
+use tallyrun_protocol::{AccountId, AssetId, PartyId, Side, Timestamp};
 
-use super::{Source, xml::Xml};
+use super::{
+    Source,
+    xml::{Xml, show},
+};
 use crate::{
     Error, Names,
     identifiers::{is_isin, is_lei},
@@ -19,6 +22,7 @@ const MOST_DECIMALS_OF_AN_AMOUNT: usize = 5;
 pub(super) struct Directory<'a> {
     member: PartyId,
     names: &'a Names,
+    settlement_time_ms: u64,
     assets: HashMap<AssetId, Listing>,
     parties: HashMap<PartyId, String>,
 }
@@ -67,6 +71,7 @@ impl<'a> Directory<'a> {
         Ok(Self {
             member: source.member,
             names: source.names,
+            settlement_time_ms: source.settlement_time_ms,
             assets: assets.into_iter().map(|asset| (asset.id, asset)).collect(),
             parties: parties.into_iter().map(|party| (party.id, party.name)).collect(),
         })
@@ -88,9 +93,24 @@ impl<'a> Directory<'a> {
         Decimal { whole, fraction }
     }
 
+    /// The ledger does not say what an asset is, and a ticker such as `AMD` can be a currency's code. So unless the
+    /// member has said which it is, a currency must also have that one's decimals.
     pub(super) fn is_security(&self, asset: AssetId) -> bool {
-        self.names.securities.name(asset).is_some()
-            || asset != AssetId::CASH && Currency::from_code(&self.listing(asset).symbol).is_none()
+        let Listing { symbol, decimals, .. } = self.listing(asset);
+        let usual_decimals = Currency::from_code(&symbol).and_then(|currency| currency.exponent());
+        let is_currency = asset == AssetId::CASH
+            || self.names.currencies.contains(&asset)
+            || usual_decimals.map(usize::from) == Some(decimals);
+        !is_currency || self.names.securities.name(asset).is_some()
+    }
+
+    /// A bare date means the network's time on it. Any other time may be on another day where the member is.
+    pub(super) fn settlement_date(&self, xml: &mut Xml, time: Timestamp) {
+        if time.0 % Timestamp::DAY_MS == self.settlement_time_ms {
+            xml.text("SttlmDt/Dt/Dt", &show(time)[..10]);
+        } else {
+            xml.text("SttlmDt/Dt/DtTm", show(time));
+        }
     }
 
     pub(super) fn security(&self, xml: &mut Xml, asset: AssetId) {

@@ -1,6 +1,7 @@
 //! sese.024, the status of an instruction.
 
 use serde::Serialize;
+use tallyrun_client::FailReason;
 use tallyrun_protocol::{Mark, Reference, Side, Timestamp};
 
 use super::{
@@ -133,17 +134,14 @@ impl Standing {
 
 fn reasons_of_a_fail(trade: &Trade, owed: &Owed) -> Vec<String> {
     let mut codes = Vec::new();
-    for (reason, account) in
-        [(&owed.reason, owed.short_account), (&owed.second_reason, Some(owed.second_account))]
-    {
-        let code = match (reason.as_deref(), account == trade.account) {
-            (None, _) => continue,
-            (Some("lacks_securities"), true) => "LACK",
-            (Some("lacks_securities"), false) => "CLAC",
-            (Some("lacks_cash"), true) => "MONY",
-            (Some("lacks_cash"), false) => "CMON",
-            (Some("frozen" | "suspended"), _) => "BLOC",
-            (Some(_), _) => "OTHR",
+    for (side, reason) in &owed.reasons {
+        let code = match (reason, Some(side.account) == trade.account) {
+            (FailReason::LacksSecurities, true) => "LACK",
+            (FailReason::LacksSecurities, false) => "CLAC",
+            (FailReason::LacksCash, true) => "MONY",
+            (FailReason::LacksCash, false) => "CMON",
+            (FailReason::Frozen | FailReason::Suspended, _) => "BLOC",
+            (FailReason::Stopped, _) => "OTHR",
         };
         codes.push(code.to_owned());
     }
@@ -183,7 +181,7 @@ fn details(xml: &mut Xml, trade: &Trade, directory: &Directory) {
         directory.security(xml, asset);
         directory.quantity(xml, "SttlmQty/Qty", asset, trade.quantity.into());
         directory.cash(xml, ["SttlmAmt", "CdtDbtInd"], currency, gain);
-        xml.date("SttlmDt/Dt/Dt", trade.settle_at);
+        directory.settlement_date(xml, trade.settle_at);
         xml.movement(side, gain != 0);
         xml.text("SttlmParams/SctiesTxTp/Cd", "TRAD");
         directory.chain(xml, Side::Receive, side, counterparty);

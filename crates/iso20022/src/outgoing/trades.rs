@@ -1,11 +1,12 @@
 //! Dated instructions as the export has them, each with its obligation.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 
-use futures::{StreamExt, stream};
 use serde::Deserialize;
+use tallyrun_client::FailReason;
 use tallyrun_protocol::{
-    Account, AccountId, AssetId, Digest, Height, Mark, PartyId, Reference, Side, Timestamp, TradeId,
+    AccountId, AssetId, Digest, Height, Mark, Obligor, PartyId, Reference, Side, Timestamp,
+    TradeId, api::ObligationFilter,
 };
 
 use super::{Source, opening};
@@ -43,15 +44,10 @@ pub(super) struct Owed {
     is_net: bool,
     pub own_mark: Mark,
     pub other_mark: Mark,
-    /// As the view `obligations` has them.
-    pub reason: Option<String>,
-    pub short_account: Option<AccountId>,
-    /// The view blames one account at most. This is the counterparty's, unless that is the one.
-    pub second_account: AccountId,
-    pub second_reason: Option<String>,
-    /// What it owes, or else zero or less.
-    second_quantity: i128,
-    second_cash: i128,
+    accounts: [AccountId; 2],
+    /// Why it has not settled, if it is due.
+    #[serde(skip)]
+    pub reasons: Vec<(Obligor, FailReason)>,
 }
 
 impl Trade {
@@ -79,15 +75,12 @@ impl Source<'_> {
         let query = format!(
             "SELECT {TERMS}, CASE WHEN owed.id IS NOT NULL THEN json_build_object(
                  'id', encode(owed.id, 'hex'), 'state', state, 'is_net', owed.trade IS NULL,
-                 'reason', reason, 'short_account', short_account,
                  'own_mark', CASE sign WHEN 1 THEN low_mark ELSE high_mark END,
                  'other_mark', CASE sign WHEN 1 THEN high_mark ELSE low_mark END,
-                 'second_account', CASE first WHEN 1 THEN high_account ELSE low_account END,
-                 'second_quantity', -first * owed.quantity, 'second_cash', first * owed.cash) END AS owed
+                 'accounts', ARRAY[low_account, high_account]) END AS owed
              FROM {sides} AS side
-             LEFT JOIN LATERAL (SELECT * FROM obligations WHERE id = side.obligation LIMIT 1) AS owed ON true,
-             LATERAL (SELECT CASE low_account WHEN side.account THEN 1 ELSE -1 END) AS own (sign),
-             LATERAL (SELECT CASE low_account WHEN coalesce(short_account, side.account) THEN 1 ELSE -1 END) AS blamed (first)
+             LEFT JOIN LATERAL (SELECT * FROM written_obligations WHERE id = side.obligation LIMIT 1) AS owed ON true,
+             LATERAL (SELECT CASE low_account WHEN side.account THEN 1 ELSE -1 END) AS own (sign)
              WHERE side.member = {} AND side.height IS NOT NULL AND {condition}
              ORDER BY side.height, side.index, side.reference",
             self.member
@@ -112,37 +105,20 @@ impl Source<'_> {
         Ok(self.export.rows(&query).await?)
     }
 
-    /// One member's export has no other's balances, so they are read from the network. If that fails, only
-    /// the export's reasons are given.
-    pub(super) async fn find_what_the_others_lack(&self, trades: &mut [Trade]) {
-        let is_due = |owed: &Owed| owed.state == "due";
-        let fails =
-            trades.iter().filter_map(|trade| trade.owed.as_ref()).filter(|owed| is_due(owed));
-        let accounts: HashMap<AccountId, Account> =
-            stream::iter(BTreeSet::from_iter(fails.map(|owed| owed.second_account)))
-                .map(|id| self.client.account_from(id, self.export.end.height, self.timeout))
-                .buffer_unordered(64)
-                .take_until(tokio::time::sleep(self.timeout))
-                .filter_map(async |read| {
-                    read.ok().and_then(|read| Some((read.state.id, read.state.account?)))
-                })
-                .collect()
-                .await;
-        for trade in trades {
-            if let Trade { owed: Some(owed), asset: Some(asset), currency: Some(currency), .. } =
-                trade
-                && is_due(owed)
-                && let Some(account) = accounts.get(&owed.second_account)
-            {
-                let lacks = |asset, debt| debt > i128::from(account.available(asset));
-                let reasons = [
-                    ("frozen", account.frozen),
-                    ("lacks_securities", lacks(*asset, owed.second_quantity)),
-                    ("lacks_cash", lacks(*currency, owed.second_cash)),
-                ];
-                owed.second_reason =
-                    reasons.iter().find(|(_, applies)| *applies).map(|&(reason, _)| reason.into());
-            }
+    /// One member's export has no other's balances, so all reasons are read from the network. A trade that has
+    /// ended since the export's last block gets none.
+    pub(super) async fn explain_fails(&self, trades: &mut [Trade]) -> Result<(), Error> {
+        let owed = trades.iter_mut().filter_map(|trade| trade.owed.as_mut());
+        let due = Vec::from_iter(owed.filter(|owed| owed.state == "due"));
+        if due.is_empty() {
+            return Ok(());
         }
+        let accounts = BTreeSet::from_iter(due.iter().flat_map(|owed| owed.accounts));
+        let own = ObligationFilter { member: Some(self.member), ..ObligationFilter::default() };
+        let fails = self.client.fails(accounts, own, None, self.timeout).await?.list;
+        for owed in due {
+            owed.reasons.extend(fails.get(&owed.id).into_iter().flat_map(|fail| &fail.reasons));
+        }
+        Ok(())
     }
 }

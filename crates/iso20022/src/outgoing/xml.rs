@@ -80,10 +80,6 @@ impl Xml {
         self.text("SctiesMvmntTp", if side == Side::Deliver { "DELI" } else { "RECE" });
         self.text("Pmt", if is_against_payment { "APMT" } else { "FREE" });
     }
-
-    pub(super) fn date(&mut self, path: &str, time: Timestamp) {
-        self.text(path, &show(time)[..10]);
-    }
 }
 
 pub(super) fn show(time: Timestamp) -> String {
