@@ -1,0 +1,143 @@
+"""Back offices that get ISO 20022 messages and work out dividends, each from its own part of the export or from the whole."""
+import asyncio, collections, csv, itertools, json, subprocess, time
+from xml.etree import ElementTree
+
+from debts import is_end
+from wire import *
+
+SHARE, PAYER = 301, 99
+MUST_SEE = ["fault:office killed", "confirmations compared", "confirmed parts", "statements compared", "dividends compared", "claims compared"]
+
+
+def earned(amount):
+    return amount * 3 // 2
+
+
+def accounts_of(member):
+    return sorted(it for it in POOL if it % 100 == member)
+
+
+class Office:
+    def __init__(s, net, member, url, has_a_part, die_with_parent):
+        s.net, s.member, s.url, s.has_a_part, s.die_with_parent = net, member, url, has_a_part, die_with_parent
+        s.out = net.dir / f"office-{member}"
+
+    async def run(s, *words, patience=60):
+        """Its JSON, unless it fails or is killed."""
+        with open(s.out.with_suffix(".log"), "a") as log:
+            process = await asyncio.create_subprocess_exec(s.net.binary, *map(str, words), "--json", "--postgres", s.url, "--reader", s.net.reader, "--validator", str(s.net.anyone().id),
+                                                           stdout=subprocess.PIPE, stderr=log, preexec_fn=s.die_with_parent)
+        try:
+            said, _ = await asyncio.wait_for(process.communicate(), patience)
+        except asyncio.TimeoutError:
+            if process.returncode is None:
+                process.kill()
+                s.net.note("fault", what="office killed")
+            await process.wait()
+            return None
+        return None if process.returncode else said or b"{}"
+
+    async def insist(s, *words):
+        for _ in range(20):
+            if said := await s.run(*words):
+                return said
+            await asyncio.sleep(1)
+        raise RuntimeError(f"{words} keeps failing")
+
+    async def work(s):
+        net, own = s.net, ("--member", s.member)
+        steps = [("export", "--once", *own)] * s.has_a_part + [("iso", "advices", *own, "--out", s.out)]
+        times = [int(1000 * (net.began + net.seconds * net.pick.uniform(.2, .9))) for _ in range(3)]
+        for step in itertools.takewhile(lambda _: net.running(), itertools.cycle(steps)):
+            await s.run(*step, patience=net.pick.choice([.1, .5, 2, 10, 10]) * net.pick.uniform(.5, 1))
+            await asyncio.sleep(1)
+        for step in steps:
+            said = await s.insist(*step)
+        files = sorted(s.out.glob("*.xml"))
+        net.note("advised", member=s.member, h=int(json.loads(said)["height"]), numbers=[int(it.name[:12]) for it in files], confirmed=[confirmed(it) for it in files if "sese.025" in it.name])
+        for at in times:
+            await s.look_back(at)
+
+    async def look_back(s, at):
+        folder = s.net.dir / f"office-{s.member}-{at}"
+        await s.insist("iso", "statements", "--member", s.member, "--until", at, "--out", folder, *(f"--account={it}" for it in accounts_of(s.member)))
+        await s.insist("entitlements", f"id:{SHARE}", "--at", at, "--rate", "3/2", "--in", "id:0", "--from", PAYER, "--event", "outside", "--out", folder)
+        pages = [ElementTree.parse(it) for it in folder.glob("*.semt.002.xml")]
+        held = [[int(text(page, "SfkpgAcct/Id")), int(text(it, "OthrId/Id")[1:]), int(text(it, "Unit"))] for page in pages for it in page.iterfind(".//{*}BalForAcct")]
+        paid = [[int(it["to"]), int(it["quantity"])] for it in rows(folder / "payments.csv") if int(it["to"]) in accounts_of(s.member)]
+        claims = [[it["kind"], int(it["from"] or it["account"]), int(it["quantity"])] for it in rows(folder / f"claims-{s.member}.csv")]
+        s.net.note("register", member=s.member, at=at, held=sorted(held), paid=sorted(paid), claims=sorted(claims))
+
+
+async def work(net, psql, url, die_with_parent):
+    """Members 0 and 1 have their own parts. Member 2 reads the whole."""
+    offices = [Office(net, 2, url, False, die_with_parent)]
+    for member in 0, 1:
+        subprocess.run([psql, url, "-qc", f"CREATE DATABASE part{member}"], check=True)
+        offices.append(Office(net, member, f"{url.rpartition('/')[0]}/part{member}", True, die_with_parent))
+    await asyncio.gather(*(it.work() for it in offices))
+
+
+def text(element, path):
+    return element.findtext(".//{*}" + path.replace("/", "/{*}"))
+
+
+def rows(path):
+    return list(csv.DictReader(path.read_text().splitlines())) if path.exists() else []
+
+
+def confirmed(path):
+    it = ElementTree.parse(path)
+    gain = int(it.find(".//{*}SttldQty/{*}Qty/*").text.replace(".", "")) * (1 if text(it, "SctiesMvmntTp") == "RECE" else -1)
+    return [text(it, "AcctSvcrTxId"), text(it, "MktInfrstrctrTxId"), int(text(it, "SfkpgAcct/Id")), gain, text(it, "PrtlSttlm")]
+
+
+def judge_advices(advised, blocks, flag, seen):
+    """Against the certified events."""
+    for office in advised:
+        expected, begun = collections.Counter(), set()
+        for block in blocks[:office["h"]]:
+            for event in (it for notice in block["notices"] if notice[0] == office["member"] for it in events_of(notice) if it.get("change") == "settled"):
+                owed = event["obligation"]
+                part = "PAIN" if not is_end(event) else "PARC" if owed["id"] in begun else None
+                begun.add(owed["id"])
+                for account in (it for it in owed["accounts"] if it % 100 == office["member"]):
+                    gain = sum(amount for whose, _, asset, amount in event["postings"] if (whose, asset) == (account, owed["asset"]))
+                    expected[f"{block['h']}-{event['index']}", owed["id"][:32], account, gain, part] += 1
+                    seen.update({"confirmations compared": 1, "confirmed parts": bool(part)})
+        told = collections.Counter(map(tuple, office["confirmed"]))
+        if len(blocks) >= office["h"] and told != expected:
+            flag("P3 a read of the confirmations differs from the chain", {}, member=office["member"], missing=list(expected - told)[:2], false=list(told - expected)[:2])
+        if office["numbers"] != list(range(1, len(office["numbers"]) + 1)):
+            flag("P3 a read of the advices has a gap or a repeat", {}, member=office["member"])
+
+
+def judge_register(register, model, flag, seen):
+    """`model` is the serial ledger as it stood at that time."""
+    member, claims = register["member"], []
+    held = sorted([account, *it] for account in accounts_of(member) for it in model.read(account)[0] if it[0])
+    for owed in model.obligations.live.values():
+        debt = owed["quantity"] if owed["asset"] == SHARE else -owed["cash"] * (owed["currency"] == SHARE)
+        debtor, creditor = owed["accounts"][::1 if debt > 0 else -1]
+        if earned(abs(debt)) and member in (debtor % 100, creditor % 100):
+            kind = "transfer" if debtor % 100 == creditor % 100 else "deliver" if debtor % 100 == member else "receive"
+            claims.append([kind, creditor if kind == "receive" else debtor, earned(abs(debt))])
+    expected = dict(held=held, paid=[[account, earned(amount)] for account, asset, amount in held if asset == SHARE], claims=sorted(claims))
+    seen.update({"statements compared": len(held), "dividends compared": len(expected["paid"]), "claims compared": len(claims)})
+    if differ := {name: [register[name][:5], it[:5]] for name, it in expected.items() if register[name] != it}:
+        flag("P3 a read of statements or entitlements differs from the serial ledger", {}, member=member, at=register["at"], differ=differ)
+
+
+def plant(kind, field, alter):
+    def planted(record):
+        at = next(at for at, it in enumerate(record) if it["k"] == kind and it[field])
+        record[at] = record[at] | {field: alter(record[at][field])}
+    return planted
+
+
+PLANTS = [
+    ("P3 a read of the confirmations", plant("advised", "confirmed", lambda it: it[1:])),
+    ("P3 a read of the confirmations", plant("advised", "confirmed", lambda it: it + it[:1])),
+    ("P3 a read of the advices", plant("advised", "numbers", lambda it: it[1:])),
+    *(("P3 a read of statements", plant("register", field, lambda it: it[1:])) for field in ("held", "paid", "claims")),
+]
