@@ -57,7 +57,8 @@ def test_a_renamed_file_is_known_by_the_journal_beside_it(desk, payroll):
     desk.run(payroll.write("day.csv"))
     (payroll.folder / "day.csv").unlink()
     payroll.change_machines()
-    assert "day.csv" in desk.complaint(renamed := payroll.write("done.csv"))
+    renamed = payroll.write("done.csv")
+    assert "day.csv" in desk.complaint(renamed)
     (payroll.folder / "day.csv.journal").rename(payroll.folder / "done.csv.journal")
     desk.run(renamed)
     assert payroll.paid() == 6_00
