@@ -127,7 +127,7 @@ class Trial:
                     deadline = deadline or time.monotonic() + 3 * PATIENCE
                     assert time.monotonic() < deadline, "the file is never finished"
                 home, timeout = random.randrange(4), random.choice(["300ms", "3s"])
-                options = ["--validator", home, "--timeout", timeout]
+                options = ["--validator", home, "--timeout", timeout, *["--another"] * (days > 0)]
                 status, _ = self.run("bulk", [*command, *options], 0.6)
                 assert status in (0, 5, 6, -signal.SIGINT, -signal.SIGKILL)
                 if status >= 0 or results.exists():

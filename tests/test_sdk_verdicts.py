@@ -366,8 +366,8 @@ def test_a_bulk_file_that_cannot_go_on_says_how_long_its_envelopes_can_settle(ne
         return [t.Envelope.parse(bytes.fromhex(it["signed"])) for it in events if "signed" in it]
 
     sound, spoilt = tmp_path / "sound.csv", tmp_path / "spoilt.csv"
-    for file in sound, spoilt:
-        file.write_text("kind,from,to,asset,quantity\ntransfer,100,101,id:0,777\n")
+    for file, amount in (sound, 778), (spoilt, 777):
+        file.write_text(f"kind,from,to,asset,quantity\ntransfer,100,101,id:0,{amount}\n")
     patience, end = f"--timeout={PATIENCE}s", true.certificate.checkpoint.id.hex()
     with false_api(lie) as url:
         listing = json.loads((network.folder / "network.json").read_text())
