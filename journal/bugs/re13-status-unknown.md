@@ -1,11 +1,15 @@
 # RE13: Under retention, `submit --status` can say `unknown` of what it could know
 
-State: open
+State: fixed
 
-**Who found it.** The tester of the clients' record. No fix has been tried; what follows is that report.
+**Who found it.** The tester of the clients' record.
 
-- **Class:** missing answer (minor). Plain use, on a network where all have a retention budget. **Promise:** N83, integrating.md#bulk-files: `now` follows the notices, and is `unknown` only "if it cannot read them".
-- **Seen:** the member's last notice *before* the file is pruned. Its new instruction settles, and `notices --from 1` proves it. `--status` writes `unknown`: "lacks notice 0". **Control:** no retention.
-- **Cause:** `cli/src/bulk/present.rs`, `first_since`, must read a notice below the file's height to end its search, and overshoots by doubling. **Fix:** take `pruned` for "older", and say `unknown` only for rows whose end was not found.
+**How it showed.** A member's last notice before a file had been pruned everywhere. The file's instruction settled, and `notices --from 1` proved it, but `--status` wrote `unknown`.
 
-**Test.** [`re13_status_unknown.py`](../../tests/known-bugs/re13_status_unknown.py), which is expected to fail.
+**Cause.** The search for the first notice since the file had to read one from before it, and any failure made every row unknown.
+
+**Fix.** A pruned notice ends the search, and those after it are read. Only a row whose end is not among them is `unknown`, since nothing shows when the pruned notice was made.
+
+**Test.** `test_the_status_of_a_file_follows_the_notices_that_are_left`.
+
+**Cost.** None.

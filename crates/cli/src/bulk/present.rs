@@ -2,15 +2,15 @@
 //!
 //! All of it comes from certified notices. That there is no later one is a validator's word.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use tallyrun_protocol::{
     CertifiedNotice, Change, Digest, Entry, Height, Mark, NewMark, Obligor, Outcome, PartyId,
     Transaction, Waiver, What,
 };
 
-use crate::{instructions, report, session::Session};
+use crate::{instructions, output, report, session::Session};
 
 #[derive(Default)]
 pub(super) struct Present {
@@ -21,16 +21,14 @@ pub(super) struct Present {
     obligations: HashMap<Digest, &'static str>,
     /// By obligation: its sides, as its last event left them.
     sides: HashMap<Digest, [Obligor; 2]>,
+    /// The members of whose notices since then the first may have been pruned.
+    pruned: BTreeSet<PartyId>,
     is_unknown: bool,
 }
 
 impl Present {
     pub(super) fn watch(&mut self, entry: &Entry, outcome: Outcome, height: Height) {
-        let instructing =
-            entry.transaction.instruction().map(|(instruction, _)| instruction.member);
-        if let Some(member) = instructing.or(waiver(entry).map(|waiver| waiver.member))
-            && matches!(outcome, Outcome::Pending | Outcome::Matched)
-        {
+        if let Some(member) = waiting_member(entry, outcome) {
             let first = self.members.entry(member).or_insert(height);
             *first = height.min(*first);
         }
@@ -45,7 +43,12 @@ impl Present {
         for (member, since) in std::mem::take(&mut self.members) {
             let span =
                 client.notices_since(member, |block| block.height >= since, *timeout).await?;
-            ensure!(span.is_whole, "the validators have pruned notices of member {member}");
+            if !span.is_whole {
+                output::note(format!(
+                    "warning: the validators have pruned older notices of member {member}"
+                ));
+                self.pruned.insert(member);
+            }
             let mut notices = client.notices(member, span.numbers.start);
             for _ in span.numbers {
                 self.learn(&notices.next(*timeout).await?);
@@ -83,6 +86,12 @@ impl Present {
 
     /// Nothing, if the outcome still says it all.
     pub(super) fn of(&self, entry: &Entry, outcome: Outcome) -> Option<&'static str> {
+        let may_be_pruned =
+            waiting_member(entry, outcome).is_some_and(|it| self.pruned.contains(&it));
+        self.by_the_notices(entry, outcome).or(may_be_pruned.then_some("unknown"))
+    }
+
+    fn by_the_notices(&self, entry: &Entry, outcome: Outcome) -> Option<&'static str> {
         match outcome {
             Outcome::Settled if report::ends_a_trade(&entry.transaction) => Some("done"),
             Outcome::Pending if waiver(entry).is_some() => self.of_waiver(waiver(entry)?),
@@ -110,6 +119,13 @@ impl Present {
             _ => self.sides.get(obligation)?.iter().any(is_unmarked).then_some("withdrawn"),
         }
     }
+}
+
+/// Whose notices will tell more of this row, if it may go further.
+fn waiting_member(entry: &Entry, outcome: Outcome) -> Option<PartyId> {
+    let instructing = entry.transaction.instruction().map(|(instruction, _)| instruction.member);
+    let member = instructing.or(waiver(entry).map(|waiver| waiver.member));
+    member.filter(|_| matches!(outcome, Outcome::Pending | Outcome::Matched))
 }
 
 /// Unless it takes a mark back.
