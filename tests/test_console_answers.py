@@ -218,6 +218,23 @@ def test_a_lookup_follows_the_ledger_through_an_outage(desk, page):
     expect(found).to_contain_text("Its pending instructionsNone.")
 
 
+def test_no_chart_has_a_line_through_the_time_in_which_the_validator_was_dead(desk, page):
+    page.goto(desk.network.urls[3])
+    lines = page.locator("#throughput polyline")
+    expect(lines.first).to_be_attached()
+    restart(desk, 3)
+    expect(lines.nth(1)).to_be_attached()
+
+
+def test_a_suspension_and_a_further_account_of_somebody_else_are_pointed_out(desk, page):
+    desk.run("govern suspend 36")
+    page.add_init_script("localStorage.setItem('accounts of 36', '136 137 999999')")
+    page.goto(f"{desk.network.urls[0]}/member.html?member=36")
+    expect(page.locator("#diagnosis")).to_contain_text("This member is suspended.")
+    expect_diagnosis(page, "member-36: no fails", "warning")
+    expect(page.locator("#positions")).to_contain_text("This member has no account 137, 999999.")
+
+
 def test_too_many_silent_validators_are_no_quorum(desk, page):
     """Paused validators are silent only until their links time out, so that answer is altered."""
     for validator in range(4):

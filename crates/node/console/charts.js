@@ -6,6 +6,8 @@ const LONGEST_WINDOW_S = 120;
 const SHORTEST_WINDOW_S = 30;
 /** Blocks come in lumps, so a rate is taken over this many scrapes. */
 const SMOOTHING = 3;
+/** No line is drawn across a longer time without a scrape, or across a restart. */
+const LONGEST_GAP_S = 5;
 const MARGIN = { left: 46, top: 8, bottom: 18 };
 
 const STAGES = [
@@ -24,12 +26,12 @@ export function chart(metrics) {
   const time = performance.now() / 1000;
   const restarted =
     metrics.get("ordering_wakeups_total") < scrapes.at(-1)?.metrics.get("ordering_wakeups_total");
-  if (restarted) scrapes.length = 0;
+  if (restarted || time - scrapes.at(-1)?.time > LONGEST_GAP_S) scrapes.length = 0;
   scrapes.push({ time, metrics });
   if (scrapes.length > SMOOTHING + 1) scrapes.shift();
   if (scrapes.length < 2) return;
 
-  points.push(measure(scrapes[0], scrapes.at(-1)));
+  points.push({ ...measure(scrapes[0], scrapes.at(-1)), followsGap: scrapes.length === 2 });
   while (points[0].time < time - LONGEST_WINDOW_S) points.shift();
   const last = points.at(-1);
   const total = last.stages.reduce((sum, stage) => sum + stage);
@@ -104,7 +106,7 @@ function draw(card, { headline, series, stacked, format, floor, limit, alarm, no
   const top = roundUp(Math.max(floor, ...series.flatMap(({ of }) => points.map(of))));
   const x = (time) => width - ((now - time) / span) * (width - MARGIN.left);
   const y = (value) => MARGIN.top + (1 - value / top) * (height - MARGIN.top - MARGIN.bottom);
-  const trace = (of) => points.map((point) => `${x(point.time)},${y(of(point))}`);
+  const trace = (stretch, of) => stretch.map((point) => `${x(point.time)},${y(of(point))}`);
   const rule = (kind, value) =>
     svg("line", { class: kind, x1: MARGIN.left, x2: width, y1: y(value), y2: y(value) });
   const label = (text, x, y, anchor) => svg("text", { x, y, "text-anchor": anchor }, text);
@@ -114,13 +116,15 @@ function draw(card, { headline, series, stacked, format, floor, limit, alarm, no
     label(value ? format(value) : "0", MARGIN.left - 7, y(value) + 3.5, "end"),
   ]);
   const shapes = series.map(({ of, tone }, at) => {
-    const below = trace(stacked && at > 0 ? series[at - 1].of : () => 0).reverse();
-    return svg(
-      "g",
-      { "data-tone": tone },
-      svg("polygon", { class: "area", points: [...trace(of), ...below].join(" ") }),
-      svg("polyline", { class: "edge", points: trace(of).join(" ") }),
-    );
+    const under = stacked && at > 0 ? series[at - 1].of : () => 0;
+    const shape = (stretch) => {
+      const [edge, below] = [trace(stretch, of), trace(stretch, under).reverse()];
+      return [
+        svg("polygon", { class: "area", points: [...edge, ...below].join(" ") }),
+        svg("polyline", { class: "edge", points: edge.join(" ") }),
+      ];
+    };
+    return svg("g", { "data-tone": tone }, stretches().map(shape));
   });
   canvas.replaceChildren(
     ...grid,
@@ -129,6 +133,15 @@ function draw(card, { headline, series, stacked, format, floor, limit, alarm, no
     label(`${count(span)} s ago`, MARGIN.left, height - 3, "start"),
     label("now", width, height - 3, "end"),
   );
+}
+
+function stretches() {
+  const all = [];
+  for (const point of points) {
+    if (point.followsGap || all.length === 0) all.push([]);
+    all.at(-1).push(point);
+  }
+  return all;
 }
 
 /** A round number a little above, whose half is round too. */

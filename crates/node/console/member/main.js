@@ -52,7 +52,7 @@ async function draw() {
 function summarise(health, party) {
   const { books, fails, needs, today } = desk;
   const hasNews = party.notices !== books.parties[books.member].notices;
-  const isTroubled = needs.length > 0 || !areComplete(books) || !health.healthy || hasNews;
+  const isTroubled = party.suspended || needs.length > 0 || !areComplete(books) || !health.healthy || hasNews;
   const details = [
     party.suspended && "This member is suspended.",
     needs.length > 0 && `${plural(needs.length, "position")} to fund.`,

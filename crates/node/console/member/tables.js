@@ -179,13 +179,17 @@ export class Desk {
     const sides = fails.slice(0, ROWS).flatMap(({ obligation }) => [obligation.low, obligation.high]);
     await this.books.readAccounts(sides.map(({ account }) => account));
     const accounts = await this.#ownAccounts(furtherAccounts);
+    const strange = [...new Set(furtherAccounts)].slice(0, MOST_ACCOUNTS).filter((id) => !accounts.includes(id));
     const total = count(Number(this.books.parties[this.books.member].used.accounts));
     const whileOpen = { status: (deal) => lines(["matched", ...this.#marks(deal, ["waived", "stopped"])]) };
     return {
       "#fails > div": searched(this.fails, { last: "Reason", status: (deal) => this.#why(deal) }),
       "#funding > div": this.#funding(terms, none),
       "#today > div": searched(this.today, whileOpen),
-      "#positions > div": this.#positions(accounts, terms, none),
+      "#positions > div": [
+        this.#positions(accounts, terms, none),
+        strange.length > 0 ? quiet(`This member has no account ${strange.join(", ")}.`) : [],
+      ],
       "#positions small": `${accounts.length} of ${total} accounts: those named on this page, and those you add`,
       "#unmatched > div": searched(this.unmatched, {}),
       "#later > div": searched(this.later, whileOpen),
