@@ -1,7 +1,6 @@
 """What the export's views show of instructions and nets. Each test has its own members."""
 
 import contextlib
-from urllib.parse import urlsplit
 
 import pytest
 
@@ -36,6 +35,15 @@ def outcomes(desk, transactions, party: int) -> list[str]:
     return list(desk.client.submit(envelope, timeout=PATIENCE).outcomes)
 
 
+def rows_read(books: str) -> int:
+    """A session has reported its reads by the time that it ends."""
+    sessions = "SELECT count(*) FROM pg_stat_activity WHERE datname = current_database()"
+    eventually(lambda: ask(books, sessions) == "1")
+    counts = """SELECT (SELECT sum(seq_tup_read) FROM pg_stat_user_tables)
+                     + (SELECT sum(idx_tup_read) FROM pg_stat_user_indexes)"""
+    return int(ask(books, counts))
+
+
 @pytest.mark.parametrize("migrates", [False, True], ids=["new", "migrated"])
 def test_an_instruction_from_before_a_snapshot_keeps_its_reference(desk, postgres, migrates):
     trade, books = f"T-{migrates}@{desk.date}", postgres.create()
@@ -47,6 +55,17 @@ def test_an_instruction_from_before_a_snapshot_keeps_its_reference(desk, postgre
     desk.run(f"export --once --postgres {books}")
     lines = ask(books, "SELECT DISTINCT account, reference FROM statement ORDER BY 1")
     assert lines.split() == ["1|OURS", "2|THEIRS"]
+
+
+def test_an_opening_time_that_a_migration_has_guessed_hides_no_later_block(desk, postgres):
+    export = f"export --once --member 6 --postgres {(books := postgres.create())}"
+    desk.run(f"{export} --snapshot {snapshot(desk)}")
+    time = desk.send([t.Transfer(6, 7, t.CASH, 1)], 6)[0].proof.checkpoint.time
+    ask(books, "UPDATE progress SET opening_time = now() + '1 min'")
+    desk.run(export)
+    then = f"balances_at(to_timestamp({time + 1} / 1000.0))"
+    cash = ask(books, f"SELECT amount FROM {then} WHERE (account, asset) = (6, 0)")
+    assert cash == str(desk.holdings(6)[t.CASH])
 
 
 def test_a_part_has_the_counterpartys_first_attempt_whatever_it_failed_for(desk, postgres):
@@ -80,16 +99,21 @@ def test_a_clearing_houses_trades_are_not_read_again_for_each_of_its_nets(desk, 
     desk.run(f"export --once --postgres {(books := postgres.create())}")
     ask(books, "ANALYZE")
 
-    def rows_read() -> int:
-        """A session has reported its reads by the time that it ends."""
-        sessions = f"pg_stat_activity WHERE datname = '{urlsplit(books).path[1:]}'"
-        eventually(lambda: ask(books, f"SELECT count(*) FROM {sessions}") == "1")
-        counts = """SELECT (SELECT sum(seq_tup_read) FROM pg_stat_user_tables)
-                         + (SELECT sum(idx_tup_read) FROM pg_stat_user_indexes)"""
-        return int(ask(books, counts))
-
-    before = rows_read()
+    before = rows_read(books)
     desk.run(f"entitlements S5 --at {time} --rate 0.01 --from 1 --out dividend --postgres {books}")
     trades = ask(books, "SELECT count(*) FROM obligation_trades WHERE kind = 'book'")
     assert int(trades) == len(bookings)
-    assert rows_read() - before < 50 * len(bookings)
+    assert rows_read(books) - before < 50 * len(bookings)
+
+
+def test_the_balances_of_a_part_that_was_empty_are_not_read_for_each_new_one(desk, postgres):
+    desk.run("keys new new.key --development 102")
+    desk.run(f"govern admit-party new member {desk.run('keys prove new.key --admission member')}")
+    export = f"export --once --member 102 --postgres {(books := postgres.create())}"
+    desk.run(f"{export} --snapshot {snapshot(desk)}")
+    ask(books, "VACUUM ANALYZE")
+    desk.fund({(account, t.CASH): 1 for account in desk.empty_accounts(*[102] * 2_000)})
+    desk.run(export)
+    assert rows_read(books) < 100 * 2_000
+    assert int(ask(books, "SELECT pg_stat_get_numscans('folded'::regclass)")) < 100
+    assert ask(books, "SELECT count(*), sum(amount) FROM folded") == "2000|2000"

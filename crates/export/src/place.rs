@@ -3,10 +3,11 @@
 //! Behind a pooler, any two transactions may run on different servers, and the second may lack what the first
 //! saw or committed. So a place is only what an exporter expects, and the transaction that builds on it checks it.
 
-use tallyrun_protocol::{Checkpoint, Digest, Height, PartyId};
+use tallyrun_protocol::{Checkpoint, Digest, Height, PartyId, Timestamp};
 
 use crate::{
     Error, Export,
+    cells::Time,
     database::{Transaction, bigint},
     migration::FORMAT,
 };
@@ -47,13 +48,24 @@ impl Place {
     }
 
     /// It waits for any other writer, and then sees whether that one committed, or has migrated the database.
-    pub(crate) async fn advance(self, sql: &Transaction<'_>, to: Self) -> Result<(), Error> {
+    ///
+    /// The opening is no later than the `next` block. For a database of format 10 a migration could only guess its time.
+    pub(crate) async fn advance(
+        self,
+        sql: &Transaction<'_>,
+        next: Timestamp,
+        to: Self,
+    ) -> Result<(), Error> {
         let advance = "
-            UPDATE progress SET height = $1, checkpoint = $2
+            UPDATE progress SET height = $1, checkpoint = $2, opening_time = least(opening_time, $7::text::timestamptz)
             WHERE (height, checkpoint, format) = ($3, $4, $5) AND member IS NOT DISTINCT FROM $6";
         let [to, from] = [to, self].map(|it| (bigint(it.height.0), it.checkpoint.to_string()));
         let member = self.member.map(|member| bigint(member.0));
-        match sql.execute(advance, &[&to.0, &to.1, &from.0, &from.1, &FORMAT, &member]).await? {
+        let next = Time(next).to_string();
+        match sql
+            .execute(advance, &[&to.0, &to.1, &from.0, &from.1, &FORMAT, &member, &next])
+            .await?
+        {
             0 => Err(Error::Moved),
             _ => Ok(()),
         }
