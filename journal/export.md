@@ -15,7 +15,7 @@ Among 25 million transactions, a statement or a search takes about 5 to 15 ms.
 The exporter has no state. A run of blocks becomes visible through one database transaction, whose first
 statement moves `progress.height` from where the exporter believes it is, or matches no row. That one
 check covers a crash, a commit whose answer was lost, and a second exporter. The rows themselves are
-written beforehand by shards that each record their own height in the same way, and the views hide what
+written beforehand by shards that each record their own height in the same way, [within one exporter's turn](bugs/ex8-pause.md), and the views hide what
 is past `progress.height`. Postings are a view of the transactions, so they cannot disagree with them and
 cost two index entries instead of three or four rows; we did not measure a table.
 

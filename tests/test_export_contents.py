@@ -35,10 +35,14 @@ def outcomes(desk, transactions, party: int) -> list[str]:
     return list(desk.client.submit(envelope, timeout=PATIENCE).outcomes)
 
 
-def rows_read(books: str) -> int:
-    """A session has reported its reads by the time that it ends."""
+def wait_until_unused(books: str) -> None:
     sessions = "SELECT count(*) FROM pg_stat_activity WHERE datname = current_database()"
     eventually(lambda: ask(books, sessions) == "1")
+
+
+def rows_read(books: str) -> int:
+    """A session has reported its reads by the time that it ends."""
+    wait_until_unused(books)
     counts = """SELECT (SELECT sum(seq_tup_read) FROM pg_stat_user_tables)
                      + (SELECT sum(idx_tup_read) FROM pg_stat_user_indexes)"""
     return int(ask(books, counts))

@@ -10,7 +10,7 @@ import tallyrun as t
 from desk import VENUE, open_desk
 from devnet import ROOT
 from readers import Postgres, ask
-from test_export_contents import side
+from test_export_contents import side, wait_until_unused
 from test_export_troubles import exporting, locked, waiting_for
 
 RELATIONS = """transactions signers instructions pending_instructions failed_instructions
@@ -56,6 +56,7 @@ def test_it_migrates_under_kills_equals_a_new_export_and_keeps_its_readers(
         for table, mode in ("folded", "SHARE"), ("memory", "SHARE"), ("keys", "ACCESS EXCLUSIVE"):
             with locked(books, f"{table} IN {mode} MODE"), exporting(desk, books):
                 waiting_for(books, table)
+            wait_until_unused(books)
             assert ask(books, f"{page}; TABLE progress") == before
 
         trade(desk, "AFTER", protocol > 1)

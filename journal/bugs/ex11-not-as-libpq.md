@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** The driver parsed the URL, by other rules than libpq's, and the exporter picked out the few options and variables that somebody had thought of. D26 and R95 had each added some.
 
-**Fix.** The exporter parses both forms itself (`database/syntax.rs`). One table (`database/options.rs`) has each of libpq's options with its variable, and says whether it is honoured, refused or immaterial. It was compared with the table in libpq's `fe-connect.c` of early 2024, and with the driver's `config.rs`. The few options that came later were not compared with a source, and no server newer than 15 was tried. `~/.postgresql/root.crt` now counts, and `root.crl` is refused.
+**Fix.** The exporter parses both forms itself (`database/syntax.rs`). One table (`database/options.rs`) has each of libpq's options with its variable, and says whether it is honoured, refused or immaterial. Its 50 names and their variables are exactly those that `PQconndefaults` gives in libpq 18.6. `sslnegotiation=direct` was tried once against that server; CI has only version 15. `~/.postgresql/root.crt` now counts, and `root.crl` is refused.
 
 **Where it differs from libpq on purpose.**
 

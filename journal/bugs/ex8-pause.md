@@ -21,4 +21,4 @@ An exporter that is displaced stands by while the database moves on (`rivalry.rs
 
 **Test.** `test_a_pooler_can_be_paused_just_after_a_run_has_locked_the_height` and the three before it in `tests/test_export_troubles.py`. `test_no_run_is_visible_whose_rows_went_to_another_server` changed servers between the lock and the shards. It now does so between the shards and the lock, with the same assertions.
 
-**Cost.** The small tables are written after the large ones, and no longer beside them.
+**Cost.** The small tables are written after the large ones, and no longer beside them. Catching up with 300,000 transfers and `book`s took 5.3 to 6.6 s in four runs, and 5.4 and 5.6 s before, on four shared cores. The rates in the guide were not measured again.
