@@ -164,6 +164,7 @@ ANSWERS = {
     "/v1/endings/{id}": t.CertifiedNotice | None,
     "/v1/members/{id}/notices": tuple[t.CertifiedNotice, ...],
     "/v1/blocks": tuple[t.CertifiedBlock, ...],
+    "/v1/checkpoints/{id}": CheckpointProof,
     "/v1/epochs": readers.Changes,
 }
 # An error must name what was wrong with the answer, and not only say that the time is up.

@@ -4,7 +4,7 @@ use std::slice;
 
 use bytes::Bytes;
 use tallyrun_protocol::{
-    CertifiedAccount, CertifiedAssets, CertifiedNotice, ProofError,
+    CertifiedAccount, CertifiedAssets, CertifiedNotice, CheckpointProof, ProofError,
     api::{Fate, NOTICES_PAGE_BYTES, Status, group::MAX_FATE_BYTES},
 };
 
@@ -76,6 +76,12 @@ impl Reply for Fate {
 }
 
 impl Reply for CertifiedAccount {
+    async fn verify(&mut self, verifier: &Verifier) -> Result<(), Unverified> {
+        Ok(verifier.verify(slice::from_mut(self)).await?)
+    }
+}
+
+impl Reply for CheckpointProof {
     async fn verify(&mut self, verifier: &Verifier) -> Result<(), Unverified> {
         Ok(verifier.verify(slice::from_mut(self)).await?)
     }

@@ -125,3 +125,18 @@ pub trait Certified {
         self.is_in(&proven).then_some(proven).ok_or(ProofError::WrongRoot)
     }
 }
+
+/// As an answer by itself, it says only what its checkpoint does.
+impl Certified for CheckpointProof {
+    fn proof(&self) -> &CheckpointProof {
+        self
+    }
+
+    fn proof_mut(&mut self) -> &mut CheckpointProof {
+        self
+    }
+
+    fn is_in(&self, checkpoint: &Checkpoint) -> bool {
+        self.checkpoint() == checkpoint
+    }
+}

@@ -122,8 +122,9 @@ impl Reader {
             let Height(top) = self.top.0;
             let probe = Height(top - stride.min((top - below) / 2));
             stride = stride.saturating_mul(2);
-            let proof = self.client.proof_of(probe, self.timeout).await;
-            match proof.map(|proof| proof.checkpoint().time) {
+            // A pruned height still has a proof, so this asks for the block.
+            let block = self.client.follow(probe, u32::MAX).next_unparsed(self.timeout).await;
+            match block.map(|block| block.checkpoint().time) {
                 Ok(time) if time >= date => self.top = (probe, time),
                 Ok(time) => (below, its_time) = (probe.0, Some(time)),
                 Err(error) if is_pruned(&error) => (below, its_time) = (probe.0, None),

@@ -257,6 +257,12 @@ pub(crate) fn check_held(shared: &Shared, height: Height) -> Result<(), Problem>
     Ok(())
 }
 
+/// Also of a height whose block has been pruned.
+pub(crate) fn proof_of(shared: &Shared, height: Height) -> Result<CheckpointProof, Problem> {
+    let checkpoint = shared.history.checkpoint(height).map_err(unreadable)?;
+    stored_proof(shared, &checkpoint.ok_or_else(|| lacks(shared, height))?)
+}
+
 fn proven(shared: &Shared, height: Height) -> Result<(CheckpointProof, BlockResults), Problem> {
     let (checkpoint, results) = stored_results(shared, height)?;
     Ok((stored_proof(shared, &checkpoint)?, results))
