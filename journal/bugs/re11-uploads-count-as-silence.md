@@ -12,6 +12,8 @@ was dropped in mid-upload.
 **Fix.** The client asks its kernel how many of the bytes before the ping are still unacknowledged. While that number falls, the connection stays, and the lead is not silent. Nor does the envelope get a further
 round of standbys meanwhile. Over HTTP/1.1, a request's time grows with its size.
 
+Now all eight files settle: within 25 s and with 3.0 MB uploaded among four validators, and within 33 s and with 4.0 MB among ten. That is one run each, on a busy machine.
+
 **What must not count.** The kernel of a validator that hangs acknowledges too, so bytes behind the ping are no sign. Acknowledgements still arrive for a round trip after a machine has died, so the policy ignores those.
 And a liar can take an upload slowly on purpose. So the first standbys are never held back, and further ones only for 1 ms for each 4 bytes of the envelope, which for a payment is nothing.
 
