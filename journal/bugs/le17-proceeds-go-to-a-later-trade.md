@@ -8,6 +8,6 @@ State: fixed
 
 **Cause.** One sweep by rank left what a leg brought in to those after it.
 
-**Fix.** Funds that a trade lacks go to no later leg until a sweep brings nothing more, for up to eight sweeps.
+**Fix.** What a leg brings in is offered at once to the earlier trades that lack it. The first fix caused [LE18](le18-anothers-fail-costs-a-rank.md).
 
 **Test.** `the_proceeds_of_a_sale_go_to_the_purchase_that_ranks_first`.

@@ -1,8 +1,8 @@
 //! Chooses the parts of a set, greedily, and by the ledger's exact rules.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, collections::BTreeSet};
 
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use tallyrun_protocol::{Digest, Obligation};
 
 use crate::funds::Leg;
@@ -11,8 +11,8 @@ use crate::funds::Leg;
 /// cuts cannot circle for long.
 const FINE_TURNS: u32 = 10;
 const DOUBLINGS: u32 = 10;
-/// A trade keeps its rank for the proceeds of a chain of up to so many sales.
-const SWEEPS: usize = 8;
+/// A cent could go round a ring of trades for ever, so they are tried again only so often for each leg of the set.
+const WAKINGS: usize = 32;
 
 /// A leg of a set that is being planned.
 pub(crate) struct Choice<'a> {
@@ -37,15 +37,14 @@ impl<'a> Choice<'a> {
         self.part = part;
     }
 
-    /// Raises it to the largest part that the funds pay for without any other leg, and notes where a trade lacks some.
-    fn take_alone(&mut self, funds: &mut [i128], scarce: &mut HashSet<usize>) {
+    /// Raises it to the largest part that the funds pay for without any other leg. Says whether it has grown.
+    fn take_alone(&mut self, funds: &mut [i128]) -> bool {
         let had = self.part;
-        self.take(0, funds);
-        if self.leg.obligation.trade.is_some() {
-            let flows = self.leg.moves(self.leg.size);
-            scarce.extend(flows.filter(|it| funds[it.from] < it.amount as i128).map(|it| it.from));
+        if had < self.ration {
+            self.take(0, funds);
+            self.take(self.leg.affordable_part(self.ration, funds).max(had), funds);
         }
-        self.take(self.leg.affordable_part(self.ration, funds).max(had), funds);
+        self.part > had
     }
 }
 
@@ -56,27 +55,33 @@ pub(crate) fn rank(choice: &Choice<'_>) -> (u64, Reverse<u128>, Digest) {
     (settle_at.day(), Reverse(if cash == 0 { quantity } else { cash }.unsigned_abs()), id)
 }
 
-/// Sorts the legs by rank, and gives each what it can have alone. Funds that a trade lacks go to no later leg while
-/// others may still bring in more. Returns where trades lack funds.
+/// Sorts the legs by rank, and gives each what it can have alone. What a leg brings in goes first to the earlier
+/// trades that lack it. Returns where trades have lacked funds.
 pub(crate) fn serve_by_rank(set: &mut [Choice<'_>], funds: &mut [i128]) -> HashSet<usize> {
     set.sort_by_cached_key(rank);
-    let mut sweeps_left = SWEEPS;
-    loop {
-        let (mut scarce, mut has_grown, mut has_skipped) = (HashSet::default(), false, false);
-        for choice in set.iter_mut().filter(|choice| choice.part < choice.ration) {
-            let Choice { ref leg, part, .. } = *choice;
-            if sweeps_left > 0 && leg.moves(leg.size).any(|flow| scarce.contains(&flow.from)) {
-                has_skipped = true;
-                continue;
+    let mut lacking = HashMap::<usize, Vec<usize>>::default();
+    let (mut woken, mut wakings_left) = (BTreeSet::new(), WAKINGS * set.len());
+    for newest in 0..set.len() {
+        let leg = &set[newest].leg;
+        let short = leg.moves(leg.size).filter(|flow| funds[flow.from] < flow.amount as i128);
+        for flow in short.filter(|_| leg.obligation.trade.is_some()) {
+            lacking.entry(flow.from).or_default().push(newest);
+        }
+        let mut next = Some(newest);
+        while let Some(place) = next {
+            let choice = &mut set[place];
+            if choice.take_alone(funds) {
+                let gains = choice.leg.moves(choice.leg.size);
+                let waiting = gains.filter_map(|flow| lacking.get(&flow.to)).flatten();
+                for &earlier in waiting.take(wakings_left) {
+                    wakings_left -= 1;
+                    woken.insert(earlier);
+                }
             }
-            choice.take_alone(funds, &mut scarce);
-            has_grown |= choice.part > part;
+            next = woken.pop_first();
         }
-        if !has_skipped {
-            return scarce;
-        }
-        sweeps_left = if has_grown { sweeps_left - 1 } else { 0 };
     }
+    lacking.into_keys().collect()
 }
 
 /// Where cash is short, cuts spread through a large set until little is left. So it first gets what each leg can

@@ -65,12 +65,24 @@ fn a_large_dated_payment_comes_before_a_small_purchase() {
 
 #[test]
 fn the_proceeds_of_a_sale_go_to_the_purchase_that_ranks_first() {
-    let mut day = Day::with(&[(0, 1, 10), (1, 0, 500), (2, 2, 1_000)]);
-    day.trade((0, 1), 1, 10, 500);
-    let purchases = [100, 40].map(|shares| day.trade((2, 0), 2, shares, 10 * shares).id);
+    for has_a_larger_fail in [false, true] {
+        let mut day = Day::with(&[(0, 1, 10), (1, 0, 500), (2, 2, 1_000)]);
+        if has_a_larger_fail {
+            day.trade((0, 3), 1, 100, 5_000);
+        }
+        day.trade((0, 1), 1, 10, 500);
+        let purchases = [100, 40].map(|shares| day.trade((2, 0), 2, shares, 10 * shares).id);
+        day.settle();
+        assert_eq!(purchases.map(|id| -day.due[&id].quantity), [50, 40]);
+    }
+}
+
+#[test]
+fn a_sellers_fail_with_another_costs_a_trade_no_rank_with_its_buyer() {
+    let mut day = Day::with(&[(0, 0, 500), (1, 1, 10), (2, 2, 10)]);
+    day.trade((1, 3), 1, 100, 5_000);
+    let trades =
+        [(1, 500), (2, 400)].map(|(seller, cash)| day.trade((seller, 0), seller, 10, cash).id);
     day.settle();
-    assert_eq!(
-        purchases.map(|id| day.due.get(&id).map(|rest| -rest.quantity)),
-        [Some(50), Some(40)]
-    );
+    assert_eq!(trades.map(|id| day.due.contains_key(&id)), [false, true]);
 }
