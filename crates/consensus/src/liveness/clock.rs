@@ -103,15 +103,16 @@ impl Clock {
     pub(crate) fn correct(&mut self, now: &mut Now, max_skew_ms: u64) -> Option<i64> {
         let system = now.wall.0.wrapping_sub(now.ms) as i64;
         // A step back is no evidence for a large jump beyond where it began.
-        if let Some(before) = self.before_step_back
-            && system > before.saturating_add_unsigned(SMALL_JUMP_MS)
-        {
+        let is_return = self
+            .before_step_back
+            .is_some_and(|before| system <= before.saturating_add_unsigned(SMALL_JUMP_MS));
+        if let Some(before) = self.before_step_back.filter(|_| !is_return) {
             self.offset = before;
         }
         // A time by which we would refuse the chain's own blocks is not worth keeping. But a faulty leader can
         // get a QC for a block that is this far ahead of a sound clock, so then we move no further than we must.
         let reach = self.offset.saturating_add_unsigned(2 * max_skew_ms + SMALL_JUMP_MS);
-        let near_chain = self.chain.filter(|&chain| chain <= reach);
+        let near_chain = self.chain.filter(|&chain| chain <= reach && !is_return);
         let chain_is_with_us =
             near_chain.is_some_and(|chain| chain.abs_diff(self.offset) < chain.abs_diff(system));
         if let Some(chain) = near_chain.filter(|_| chain_is_with_us) {
@@ -188,6 +189,15 @@ mod tests {
         let mut now = at(wild);
         clock.correct(&mut now, SKEW_MS);
         assert_eq!(now.wall, at(RIGHT + 100).wall);
+    }
+
+    #[test]
+    fn the_end_of_a_step_back_is_believed_at_once_although_block_time_has_stood_still() {
+        let mut clock = Clock::default();
+        believed(&mut clock, RIGHT);
+        believed(&mut clock, RIGHT - 110_000);
+        clock.saw_qc(at(RIGHT - 90_000).wall, 0);
+        assert_eq!(clock.correct(&mut at(RIGHT), SKEW_MS), None);
     }
 
     #[test]
