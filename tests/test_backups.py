@@ -87,3 +87,20 @@ def test_copies_from_before_an_epochs_end_are_refused_and_all_go_on_from_later_o
     for validator in 0, 1, 2:
         network.wait_until_healthy(validator)
     assert desk.json(f"result {paid['id']} --validator 0")["height"] == paid["height"]
+
+
+def test_results_beyond_the_chain_or_a_start_that_never_ended_make_no_backup(desk):
+    network, home = desk.network, desk.network.folder / "validator-0"
+    back_up(desk, 0)
+    desk.run(f"transfer 1 USD --from 0 --to 1 {desk.key(0)}")
+    for validator in range(4):
+        network.kill(validator)
+    shutil.rmtree(home / "copy/results")
+    shutil.copytree(home / "data/results", home / "copy/results")
+    assert "that it does not hold" in objection(desk, 0)
+
+    shutil.rmtree(home / "data")
+    network.start(0)
+    status(desk, 0)
+    copy(desk, 0)
+    assert "had not finished starting" in objection(desk, 0)

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use tallyrun_protocol::{Urgency, ValidatorId, bls};
+use tallyrun_protocol::{Urgency, ValidatorId, View, bls};
 
 use crate::{
     Action, Message, Record, SyncId,
@@ -15,6 +15,8 @@ pub(crate) struct Outbox {
     actions: Vec<Action>,
     held: VecDeque<(SyncId, Message)>,
     requested: SyncId,
+    /// The view of the QC in the last safety record.
+    pub stored_qc: View,
     /// Whether to sync although no message waits for that.
     wants_sync: bool,
     /// The earliest time for which anything is waiting.
@@ -29,6 +31,7 @@ impl Outbox {
             actions: Vec::new(),
             held: VecDeque::new(),
             requested: SyncId(0),
+            stored_qc: View(0),
             wants_sync: false,
             alarm_ms: 0,
         }
@@ -49,6 +52,9 @@ impl Outbox {
     }
 
     pub(crate) fn append(&mut self, record: Record) {
+        if let Record::Safety(safety) = &record {
+            self.stored_qc = safety.certificates.qc.as_ref().map_or(View(0), |qc| qc.view);
+        }
         self.push(Action::Append(record));
     }
 

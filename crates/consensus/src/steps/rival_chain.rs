@@ -29,17 +29,16 @@ impl Consensus {
             return Ok(());
         }
         self.notify(Notice::RivalChain { epoch: self.epoch(), height, block });
-        if !std::mem::replace(&mut self.has_rival, true) {
-            self.disown_rival_chain();
-        }
+        self.disown_rival_chain();
         Ok(())
     }
 
     /// The operators may choose our chain, and then no disk must name a block of the other. This core signs
     /// nothing more, so only a later start goes by the record.
-    fn disown_rival_chain(&mut self) {
-        // Before it has joined it has stored no peer's certificate, and its disk may be a lost one.
-        if self.startup.forgotten().is_some() {
+    pub(super) fn disown_rival_chain(&mut self) {
+        let is_news = !std::mem::replace(&mut self.has_rival, true) && self.ended.is_none();
+        // A lost disk has stored no certificate, and must not pass for a sound one.
+        if is_news && self.startup.may_answer_probes() {
             self.outbox.append(Record::Safety(self.rules.safety_within(&self.chain)));
             self.outbox.sync();
         }

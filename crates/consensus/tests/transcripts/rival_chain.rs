@@ -1,6 +1,6 @@
 //! A validator notices that a quorum has committed another chain, and nothing less makes it think so.
 
-use tallyrun_consensus::{Message, Notice};
+use tallyrun_consensus::{Action, Event, Message, Notice, Record};
 use tallyrun_protocol::{Block, Epoch, Height, Qc, StateCertificate};
 
 use crate::stage::{NOTHING, OTHERS, Stage, altered, checkpoint, sibling};
@@ -75,9 +75,40 @@ fn its_disk_keeps_no_certificate_of_the_rival_and_it_signs_nothing_more() {
     assert!(is_noticed(&mut s, &own, rivals, Some(qc)));
     s.transcript();
     s.show(2, theirs);
+    s.hear(3, Message::Probe { nonce: 7 });
     s.wait(5_000);
+    assert!(s.sent().all(|(_, message)| matches!(message, Message::Beat { .. })));
     assert_eq!(s.transcript(), NOTHING);
     let safety = s.disk.safety.unwrap();
     assert_eq!(safety.certificates.qc.map(|qc| qc.block), Some(own_qc.block));
     assert_eq!(safety.closed.0, 11);
+}
+
+#[test]
+fn one_that_remembers_a_rival_takes_no_part_after_a_restart() {
+    let mut s = Stage::starting();
+    s.handle(Event::RivalChain(Epoch(0)));
+    s.answer_probes(Default::default());
+    s.wait(5_000);
+    assert_eq!(s.transcript(), NOTHING);
+}
+
+#[test]
+fn the_stored_qc_keeps_up_with_the_commits_of_one_that_signs_nothing_unless_its_disk_was_lost() {
+    for is_lost in [false, true] {
+        let mut s = Stage::starting();
+        s.disk.safety.take_if(|_| is_lost);
+        s.restart();
+        for view in 8..12 {
+            s.tip = s.block(&s.tip, view);
+            s.propose(&s.tip.clone());
+            s.show(1, s.certificates(&s.tip, None));
+        }
+        assert_eq!(s.status().delivered, Height(10));
+        let stored = s.actions.iter().filter_map(|action| match action {
+            Action::Append(Record::Safety(it)) => Some(it.certificates.qc.as_ref()?.view.0),
+            _ => None,
+        });
+        assert_eq!(stored.max(), (!is_lost).then_some(11));
+    }
 }

@@ -22,6 +22,7 @@ pub fn check_backup(config: &Config, folder: &Path) -> Result<Height> {
     identity::extend(&mut epochs, disk.epochs.clone())?;
     KeyEpochs::new(config, genesis.network()).read(&mut epochs)?;
 
+    let executed = *Reader::inspect(folder, genesis.network())?.executed_heights().end();
     let (folder, height) = (folder.display(), root.height);
     let end = epochs.latest_checkpoint().map_or(Height(0), |end| end.height);
     ensure!(
@@ -30,11 +31,24 @@ pub fn check_backup(config: &Config, folder: &Path) -> Result<Height> {
          ended at height {end}; copy the data folder again"
     );
     ensure!(
-        reaches_its_qc(&disk, &root),
+        knows_its_root(&disk, &root) || disk.safety.is_some() && height == end,
+        "no network can go on from {folder} alone: its validator had not finished starting; copy \
+         the data folder again once it is healthy"
+    );
+    ensure!(
+        reaches_its_qc(&disk, &root) && executed <= height,
         "no network can go on from {folder} alone: it proves blocks after height {height} that it \
          does not hold; copy the data folder again once its validator has caught up"
     );
     Ok(height)
+}
+
+/// Otherwise it would tell the others of an earlier block, or of none.
+fn knows_its_root(disk: &Recovered, root: &Block) -> bool {
+    disk.safety.as_ref().is_some_and(|safety| {
+        let view = safety.certificates.qc.as_ref().map(|qc| qc.view).unwrap_or_default();
+        (safety.epoch, view) >= (root.epoch, root.view)
+    })
 }
 
 fn reaches_its_qc(disk: &Recovered, root: &Block) -> bool {
