@@ -262,17 +262,17 @@ The letters of these ids name the part that was being tested.
 
 | Bug | What went wrong | State |
 |---|---|---|
-| [CL1](cl1-fork-crashes.md) | A forked Python process can crash or hang | open |
-| [CL2](cl2-blocking-client-fork.md) | An unused `BlockingClient` hangs after a fork | open |
+| [CL1](cl1-fork-crashes.md) | A forked Python process can crash or hang | fixed |
+| [CL2](cl2-blocking-client-fork.md) | An unused `BlockingClient` hangs after a fork | fixed |
 | [CL3](cl3-envelope-without-a-verdict.md) | Python signs envelopes that never get a verdict | fixed |
-| [CL4](cl4-closed-client-spins.md) | Closing a Python client during a call makes the program spin | open |
-| [CL5](cl5-lookup-through-slow-proxy.md) | `lookup` gets no answer through a proxy that is slow to connect | open |
-| [CL6](cl6-second-side-skipped.md) | In an overload, a client can skip a valid second side until it expires | open |
-| [CL7](cl7-hsm-after-fork.md) | A forked process cannot open a hardware module | open |
-| [CL8](cl8-outbox-threads.md) | Java's `Outbox` takes a thread for each payment | open |
-| [CL9](cl9-lists-of-a-cut-off-home.md) | While its home is cut off, a client's lists stand still, beyond `max_age` | open |
-| [CL10](cl10-empty-state-home.md) | With `XDG_STATE_HOME` set but empty, reads can go back | open |
-| [CL11](cl11-no-result-without-a-pass.md) | Where reads are closed, a client without a pass gets `Unknown` without a reason | open |
+| [CL4](cl4-closed-client-spins.md) | Closing a Python client during a call makes the program spin | fixed |
+| [CL5](cl5-lookup-through-slow-proxy.md) | `lookup` gets no answer through a proxy that is slow to connect | fixed |
+| [CL6](cl6-second-side-skipped.md) | In an overload, a client can skip a valid second side until it expires | fixed |
+| [CL7](cl7-hsm-after-fork.md) | A forked process cannot open a hardware module | fixed |
+| [CL8](cl8-outbox-threads.md) | Java's `Outbox` takes a thread for each payment | fixed |
+| [CL9](cl9-lists-of-a-cut-off-home.md) | While its home is cut off, a client's lists stand still, beyond `max_age` | fixed |
+| [CL10](cl10-empty-state-home.md) | With `XDG_STATE_HOME` set but empty, reads can go back | fixed |
+| [CL11](cl11-no-result-without-a-pass.md) | Where reads are closed, a client without a pass gets `Unknown` without a reason | fixed |
 | [CL12](cl12-cosigning-is-unchecked.md) | Python's co-signers sign a group that settles by half | fixed |
 | [CL13](cl13-again-signs-half-a-close-out.md) | `submit --again` signs half a close-out in a file that 0.4.0 began | fixed |
 | [CL14](cl14-valid-pkcs11-uri-refused.md) | valid PKCS#11 URIs are refused | fixed |
@@ -287,30 +287,38 @@ The letters of these ids name the part that was being tested.
 | [CN8](cn8-one-side-of-an-own-obligation.md) | One side of an obligation between a member's own accounts | fixed |
 | [CN9](cn9-wrong-pass-in-silence.md) | A wrong pass got no message, or locked the tab | fixed |
 | [CN10](cn10-raw-errors-in-lookups.md) | Lookups showed the parser's errors | fixed |
-| [CN11](cn11-members-page-invents-a-need.md) | The member's page can invent a funding need while trades settle | open |
+| [CN11](cn11-members-page-invents-a-need.md) | The member's page can invent a funding need while trades settle | fixed |
 | [CN12](cn12-no-quorum-while-committing.md) | The console said "No quorum" while payments were certified | fixed |
 | [CO2](co2-jump-after-a-restart.md) | after a start, a jump of the clock was believed at once | fixed |
-| [CO3](co3-packing-stops.md) | One batch that does not compress stops all packing | open |
-| [CO4](co4-starter-costs-a-view.md) | A validator that starts an epoch behind costs a view | open |
-| [CO5](co5-standby-never-rescues.md) | A standby that has crossed an epoch's end can stop rescuing | open |
-| [CO6](co6-slow-disks-leave-long-timers.md) | After a spell of slow disks, one failed view can take 17 s | open |
+| [CO3](co3-packing-stops.md) | one batch that did not compress stopped all packing | fixed |
+| [CO4](co4-starter-costs-a-view.md) | a validator that started an epoch behind cost a view | fixed |
+| [CO5](co5-standby-never-rescues.md) | a standby that had crossed an epoch's end stopped rescuing | fixed |
+| [CO6](co6-slow-disks-leave-long-timers.md) | after a spell of slow disks, one failed view took 17 s | fixed |
+| [CO7](co7-rivals-qc-handed-back.md) | validators of the chosen chain handed the rival's QC back | fixed |
+| [CO8](co8-step-back-outlasts-itself.md) | after a false step back of all clocks, payments were refused for a minute | fixed |
+| [CO10](co10-blocks-beyond-the-stored-qc.md) | restored copies dropped a payment that the survivor had committed | fixed |
+| [CO11](co11-results-beyond-the-chain.md) | a copy with results beyond its chain made its validator exit at each start | fixed |
+| [CO12](co12-forked-validators-sign.md) | a forked validator signed again after a restart | fixed |
 | [EX1](ex1-failover-behind-a-pooler.md) | after a failover behind a pooler, the export's balances are wrong for good | fixed |
-| [EX2](ex2-dividend-with-a-clearing-house.md) | With a clearing house, `entitlements` takes quadratic time | open |
-| [EX3](ex3-statement-left-in-the-pool.md) | SIGTERM can leave a prepared statement in a pooler's session | open |
-| [EX4](ex4-standby-down.md) | With two hosts, the export stands still while the standby is down | open |
-| [EX5](ex5-hung-first-server.md) | The export never leaves a first host that hangs | open |
-| [EX6](ex6-publication.md) | A publication of all tables stops the export | open |
-| [EX7](ex7-passing-refusals.md) | Three refusals of the database that pass end the export | open |
-| [EX8](ex8-pause.md) | PgBouncer's `PAUSE` deadlocks with the export, as does a pool of one connection | open |
-| [EX9](ex9-held-funds.md) | `obligations.reason` overlooks funds that are on hold | open |
-| [EX10](ex10-reference-after-a-snapshot.md) | An export that began from a snapshot lacks the references of earlier instructions | open |
-| [EX11](ex11-not-as-libpq.md) | The export passes over some of libpq's options and variables, and so can connect in the clear, or elsewhere | open |
-| [EX12](ex12-frozen-in-a-copy.md) | An exporter that freezes in a `COPY` locks out the next | open |
-| [EX13](ex13-attempts-left-out.md) | A member's export omits some failed attempts | open |
-| [EX14](ex14-readers-after-the-migration.md) | The migration of an export takes `statement_page` from its readers | open |
-| [FE1](fe1-small-mtu.md) | On a path whose packets are too small, a validator sticks and says `no quorum` | open |
-| [FE2](fe2-expiring-certificate.md) | Health stays good when the API's certificate has expired, and a reload takes such a one | open |
-| [FE3](fe3-ipv6-only.md) | The configs of a ceremony with IPv6 addresses alone do not start | open |
+| [EX2](ex2-dividend-with-a-clearing-house.md) | With a clearing house, `entitlements` takes quadratic time | fixed |
+| [EX3](ex3-statement-left-in-the-pool.md) | SIGTERM can leave a prepared statement in a pooler's session | fixed |
+| [EX4](ex4-standby-down.md) | With two hosts, the export stands still while the standby is down | fixed |
+| [EX5](ex5-hung-first-server.md) | The export never leaves a first host that hangs | fixed |
+| [EX6](ex6-publication.md) | A publication of all tables stops the export | fixed |
+| [EX7](ex7-passing-refusals.md) | Three refusals of the database that pass end the export | fixed |
+| [EX8](ex8-pause.md) | PgBouncer's `PAUSE` deadlocks with the export, as does a pool of one connection | fixed |
+| [EX9](ex9-held-funds.md) | `obligations.reason` overlooks funds that are on hold | fixed |
+| [EX10](ex10-reference-after-a-snapshot.md) | An export that began from a snapshot lacks the references of earlier instructions | fixed |
+| [EX11](ex11-not-as-libpq.md) | The export passes over some of libpq's options and variables, and so can connect in the clear, or elsewhere | fixed |
+| [EX12](ex12-frozen-in-a-copy.md) | An exporter that freezes in a `COPY` locks out the next | fixed |
+| [EX13](ex13-attempts-left-out.md) | A member's export omits some failed attempts | fixed |
+| [EX14](ex14-readers-after-the-migration.md) | The migration of an export takes `statement_page` from its readers | fixed |
+| [EX16](ex16-frozen-with-the-users-memory.md) | A frozen exporter holds up every command of its user | fixed |
+| [EX17](ex17-quadratic-fold.md) | Folding a member's part can take quadratic time | fixed |
+| [EX18](ex18-leads-of-the-export-and-the-console.md) | The other leads of the export and the console | fixed |
+| [FE1](fe1-small-mtu.md) | On a path whose packets are too small, a validator sticks and says `no quorum` | fixed |
+| [FE2](fe2-expiring-certificate.md) | Health stays good when the API's certificate has expired, and a reload takes such a one | fixed |
+| [FE3](fe3-ipv6-only.md) | The configs of a ceremony with IPv6 addresses alone do not start | fixed |
 | [FI1](fi1-a-request-lifted-a-stop.md) | A request to cancel lifted the member's stop | fixed |
 | [FI2](fi2-an-old-request-cancelled-a-mended-instruction.md) | `--again` cancelled an instruction by a request that was older | fixed |
 | [FI3](fi3-a-correction-that-sorted-first.md) | A correction whose file sorted first became a second trade | fixed |
@@ -344,14 +352,14 @@ The letters of these ids name the part that was being tested.
 | [FI31](fi31-advices-need-the-network.md) | `iso advices` needs the network | intended |
 | [FI32](fi32-an-old-run-counted-as-several.md) | A large run of 0.4.0 counted as several | fixed |
 | [FI33](fi33-a-dividend-with-and-without-a-name.md) | A dividend could be paid both with and without a name | fixed |
-| [FI34](fi34-a-correction-outlives-a-denied-request.md) | A correction stays live if its original settles after all | open |
-| [FI35](fi35-a-link-to-a-file-without-a-txid.md) | A link only to a file whose `TxId` cannot be read makes a second trade | open |
+| [FI34](fi34-a-correction-outlives-a-denied-request.md) | A correction stays live if its original settles after all | fixed |
+| [FI35](fi35-a-link-to-a-file-without-a-txid.md) | A link only to a file whose `TxId` cannot be read makes a second trade | fixed |
 | [FI36](fi36-a-dividend-from-another-machine.md) | A dividend without a name overlooks one from another user or machine | open |
-| [FI37](fi37-not-sent-after-a-lost-journal.md) | After a lost journal, an instruction beside its sese.020 is answered "not sent" | open |
-| [FI38](fi38-a-rest-without-parc.md) | With `--from-opening`, the last part of a trade is confirmed without `PARC` | open |
+| [FI37](fi37-not-sent-after-a-lost-journal.md) | After a lost journal, an instruction beside its sese.020 is answered "not sent" | fixed |
+| [FI38](fi38-a-rest-without-parc.md) | With `--from-opening`, the last part of a trade is confirmed without `PARC` | fixed |
 | [FI40](fi40-same-paid-claims-again.md) | `entitlements --same` paid a named dividend's claims again | fixed |
-| [FI41](fi41-again-rejects-an-accepted-request.md) | `--again` can answer an accepted request to cancel with `Rjctd`, if its refused first version is still in the folder | open |
-| [FI42](fi42-correction-after-a-part.md) | A correction of a trade that was cancelled after settling in part is sent in full | open |
+| [FI41](fi41-again-rejects-an-accepted-request.md) | `--again` can answer an accepted request to cancel with `Rjctd`, if its refused first version is still in the folder | fixed |
+| [FI42](fi42-correction-after-a-part.md) | A correction of a trade that was cancelled after settling in part is sent in full | fixed |
 | [A test](gap-closed-by-queued-frames.md) | A test of gaps failed by chance, because its validator had no gap | fixed |
 | [LE1](le1-price-forgotten.md) | a restarted settler forgot the price, and paid a gain before its loss | fixed |
 | [LE2](le2-ring-beside-an-older-fail.md) | a ring never settled beside an older fail that was owed onward | fixed |
@@ -361,58 +369,77 @@ The letters of these ids name the part that was being tested.
 | [LE6](le6-member-spends-the-settlers-work.md) | one member could use up the settler's daily work | fixed |
 | [LE7](le7-one-replaced-key.md) | a settler with one replaced key settled for nobody | fixed |
 | [LE8](le8-close-out-by-half.md) | a close-out of an open net pays the compensation and leaves the net | fixed |
+| [LE9](le9-stuck-behind-pruning.md) | while a validator was down, a settler whose next block was pruned settled nothing more | fixed |
+| [LE10](le10-rivals-serve-later-days-first.md) | with two settlers, scarce cash went to later and smaller trades first | fixed |
+| [LE11](le11-plans-while-behind.md) | a settler that was behind paid a gain long after the loss had fallen due | fixed |
+| [LE12](le12-loss-of-an-incomplete-date.md) | a due loss held nothing back until all of its date had fallen due | fixed |
+| [LE13](le13-replaced-key-where-reads-are-closed.md) | where reads are closed, a settler whose first key was replaced settled for nobody | fixed |
+| [LE14](le14-one-ring-voids-another.md) | a ring that the ledger refused voided another again and again | fixed |
+| [LE15](le15-over-950-tied-nets.md) | a loss without parts never settles beside over 950 gains | open |
+| [LE16](le16-ring-with-a-tied-net.md) | a ring with a tied net did not settle beside many fails | fixed |
+| [LE17](le17-proceeds-go-to-a-later-trade.md) | a sale's proceeds went to a later, smaller purchase | fixed |
+| [LE18](le18-anothers-fail-costs-a-rank.md) | another's fail cost a trade its rank | fixed |
 | [LI1](li1-one-liar-forks.md) | One liar of four forked the chain | fixed |
 | [LI2](li2-snapshot-erases-a-block.md) | a liar's true snapshot made every honest validator lose a block | fixed |
-| [LI3](li3-false-round-trips.md) | A liar's false round trips leave waits of 30 s after a healing | open |
+| [LI3](li3-false-round-trips.md) | a liar's false round trips left waits of 30 s after a healing | fixed |
 | [LI4](li4-idle-observers-raise-f.md) | beside idle observers, one liar stopped all payments | fixed |
 | [LI5](li5-forged-copies-stop-followers.md) | forged copies made blocks that followers could not get past | fixed |
 | [LI6](li6-unpaid-work-wraps.md) | a liar lowered its own count of unpaid work | fixed |
-| [LI7](li7-no-state-below-stranded-blocks.md) | stranded blocks are not served once no state below them is left | open |
-| [LI8](li8-interleaved-stranded-blocks.md) | validators that hold a gap between them cannot fill it | open |
-| [OP1](op1-going-back.md) | After going back to 0.3.0, the validators that stopped first never rejoin | open |
-| [OP2](op2-alert-counts-observers.md) | `TallyrunNoValidatorToSpare` counts observers as validators | open |
+| [LI7](li7-no-state-below-stranded-blocks.md) | stranded blocks are not served once no state below them is left | fixed |
+| [LI8](li8-interleaved-stranded-blocks.md) | validators that hold a gap between them cannot fill it | fixed |
+| [LI9](li9-glitch-made-to-last.md) | one faulty validator made a glitch of the clocks last | fixed |
+| [LI10](li10-observers-hold-a-download.md) | two lying observers kept a validator from catching up | fixed |
+| [LI11](li11-uncommitted-blocks-fill-memory.md) | while one honest validator was down, a liar filled the others' memory | fixed |
+| [LI12](li12-snapshots-in-turn.md) | one liar's snapshots, given in turn, left heights that no honest validator served | fixed |
+| [LI13](li13-unserved-offer.md) | an offer that was never served deleted a snapshot that stranded blocks needed | fixed |
+| [OP1](op1-going-back.md) | after going back to 0.3.0, the validators that stopped first never rejoined | fixed |
+| [OP2](op2-alert-counts-observers.md) | `TallyrunNoValidatorToSpare` counts observers as validators | fixed |
 | [OP3](op3-backup-of-the-upgrade.md) | copies of 0.3.0's folders were not in doubt, and dropped a certified payment | fixed |
-| [OP5](op5-reload-with-a-newcomer.md) | Once a newcomer is in `peers.addresses`, SIGHUP reloads nothing | open |
-| [OP6](op6-proofs-moved-away.md) | The runbook for a second chain leaves a packaged validator unable to start | open |
-| [OP7](op7-backup-while-behind.md) | After more than 2f disks are lost, the network does not go on if the newest backup was taken while catching up | open |
-| [OP8](op8-epoch-since-the-backups.md) | After all disks are lost, backups from before an epoch's end start no network | open |
-| [OP10](op10-status-counts-a-seat-twice.md) | `status` counts a URL that is listed twice as two validators | open |
+| [OP5](op5-reload-with-a-newcomer.md) | Once a newcomer is in `peers.addresses`, SIGHUP reloads nothing | fixed |
+| [OP6](op6-proofs-moved-away.md) | The runbook for a second chain leaves a packaged validator unable to start | fixed |
+| [OP7](op7-backup-while-behind.md) | a backup that was taken while catching up started no network | fixed |
+| [OP8](op8-epoch-since-the-backups.md) | backups from before an epoch's end started no network | fixed |
+| [OP10](op10-status-counts-a-seat-twice.md) | `status` counts a URL that is listed twice as two validators | fixed |
 | [OP11](op11-fetched-blocks-hide-an-image.md) | blocks fetched under a slow clock hid an old image | fixed |
 | [OP12](op12-slow-boot-stops-payments.md) | slow clocks at a boot stopped all payments for minutes | open |
 | [OP13](op13-init-beside-an-older-peer.md) | `init` succeeded beside a running peer of 0.3.0 | fixed |
 | [OP14](op14-glitch-leaves-a-doubt.md) | a glitch left waiting validators in doubt for good | fixed |
 | [PR1](pr1-lost-checkpoint.md) | one skipped checkpoint made an epoch's earlier results unprovable | fixed |
-| [RE1](re1-latest.md) | After a restart, `/v1/latest` lacks the latest transactions | open |
-| [RE2](re2-read-in-a-stall.md) | With `execute_on = "commit"`, reads can fail during a stall | open |
-| [RE4](re4-stream-in-a-stall.md) | A stall of 30 s closes streams of blocks | open |
+| [RE1](re1-latest.md) | After a restart, `/v1/latest` lacks the latest transactions | fixed |
+| [RE2](re2-read-in-a-stall.md) | With `execute_on = "commit"`, reads can fail during a stall | fixed |
+| [RE4](re4-stream-in-a-stall.md) | A stall of 30 s closes streams of blocks | fixed |
 | [RE5](re5-a-late-list-scaled-a-part.md) | A late list of assets scaled the part that `settle` signed | fixed |
-| [RE6](re6-follow-into-closed-pipe.md) | `notices --follow` does not end when its reader has gone | open |
-| [RE7](re7-committed-for-ever.md) | After a snapshot, a validator can say `committed` for ever to a client that keeps asking | open |
-| [RE8](re8-lookups-starve.md) | Lookups of envelopes that never left starve those of settled ones | open |
-| [RE9](re9-forbidden-for-good.md) | Where reads are closed, a validator that is just behind refuses a new key for good | open |
-| [RE10](re10-notices-never-arrive.md) | A follower of notices that is behind gets none, if its timeout is under 5 s | open |
-| [RE11](re11-uploads-count-as-silence.md) | On a slow uplink a client takes its own upload for silence, and large envelopes expire | open |
-| [RE12](re12-verify-takes-false-signatures.md) | `verify` passes a receipt with a false signature, or with a second, false `outcomes` | open |
-| [RE13](re13-status-unknown.md) | Under retention, `submit --status` can say `unknown` of what it could know | open |
+| [RE6](re6-follow-into-closed-pipe.md) | `notices --follow` does not end when its reader has gone | fixed |
+| [RE7](re7-committed-for-ever.md) | After a snapshot, a validator can say `committed` for ever to a client that keeps asking | fixed |
+| [RE8](re8-lookups-starve.md) | Lookups of envelopes that never left starve those of settled ones | fixed |
+| [RE9](re9-forbidden-for-good.md) | Where reads are closed, a validator that is just behind refuses a new key for good | fixed |
+| [RE10](re10-notices-never-arrive.md) | A follower of notices that is behind gets none, if its timeout is under 5 s | fixed |
+| [RE11](re11-uploads-count-as-silence.md) | On a slow uplink a client takes its own upload for silence, and large envelopes expire | fixed |
+| [RE12](re12-verify-takes-false-signatures.md) | `verify` passes a receipt with a false signature, or with a second, false `outcomes` | fixed |
+| [RE13](re13-status-unknown.md) | Under retention, `submit --status` can say `unknown` of what it could know | fixed |
+| [RE14](re14-chosen-chain-never-goes-on.md) | after the runbook for a second chain, the chosen chain never went on | fixed |
+| [RE15](re15-restart-in-a-long-stall.md) | one restart during a long stall makes the network wait for an operator | open |
+| [RE16](re16-rejected-chain-goes-on.md) | a forked validator joined the other chain, so choosing its chain went on with the rejected one | fixed |
 | [S1](s1-one-liar-frees-a-gain.md) | one validator's false list made the settler pay a gain before its loss | fixed |
 | [S4](s4-a-lie-is-never-corrected.md) | one false list kept a funded trade from settling | fixed |
-| [S5](s5-java-retry-of-a-book.md) | Java's `Outbox` refuses the retry of a booking whose date has microseconds | open |
-| [S6](s6-statement-omits-a-ticker.md) | Statements that are marked complete lack a security whose symbol is a currency's code | open |
-| [S9](s9-reasons-differ.md) | The reason for a fail differs between a member's export and the whole, and overlooks holds | open |
+| [S5](s5-java-retry-of-a-book.md) | Java's `Outbox` refuses the retry of a booking whose date has microseconds | fixed |
+| [S6](s6-statement-omits-a-ticker.md) | Statements that are marked complete lack a security whose symbol is a currency's code | fixed |
+| [S9](s9-reasons-differ.md) | The reason for a fail differs between a member's export and the whole, and overlooks holds | fixed |
 | [SR1 and SR4](sr1-unread-groups.md) | a group whose reports were not read stood still, with all that it held | fixed |
-| [SR2](sr2-follower-on-a-slow-line.md) | On a slow connection a follower never gets past large blocks | open |
-| [SR3](sr3-new-payments-wait-behind-expired-ones.md) | After an outage, a client's new payments wait behind its expired ones | open |
-| [SR5](sr5-forged-group-stalls-submissions.md) | One forged group stops a validator's submissions for seconds | open |
-| [SR6](sr6-settles-count-as-light.md) | In an overload of `settle`s, a light party is refused first | open |
-| [SR7](sr7-three-times-the-share-of-memory.md) | A stranger can hold three times its share of memory | open |
-| [SR8](sr8-one-address-takes-all-connections.md) | Under a limit of 1,024 open files, one address can take all connections | open |
-| [ST1](st1-bad-sector.md) | One bad sector stops pruning and mending | open |
-| [ST2](st2-older-segment.md) | A flipped bit before the last segment can stop a validator | open |
-| [ST3](st3-expiry-after-absence.md) | Under retention, a rolling restart can leave an envelope without a verdict | open |
-| [ST4](st4-second-state.md) | A new disk under retention needs twice the memory | open |
-| [ST5](st5-epochs-outrun-a-download.md) | A snapshot is thrown away if an epoch ends while it is fetched | open |
-| [ST6](st6-damaged-delta-is-offered.md) | A damaged delta is offered again and again, until its holder restarts | open |
-| [ST7](st7-damaged-block-not-yet-executed.md) | A damaged block that is yet to be executed is not fetched again | open |
+| [SR2](sr2-follower-on-a-slow-line.md) | On a slow connection a follower never gets past large blocks | fixed |
+| [SR3](sr3-new-payments-wait-behind-expired-ones.md) | After an outage, a client's new payments wait behind its expired ones | fixed |
+| [SR5](sr5-forged-group-stalls-submissions.md) | One forged group stops a validator's submissions for seconds | fixed |
+| [SR6](sr6-settles-count-as-light.md) | In an overload of `settle`s, a light party is refused first | fixed |
+| [SR7](sr7-three-times-the-share-of-memory.md) | A stranger can hold three times its share of memory | fixed |
+| [SR8](sr8-one-address-takes-all-connections.md) | Under a limit of 1,024 open files, one address can take all connections | fixed |
+| [SR9](sr9-group-reset-uncounted.md) | With little memory, a reading client's group is reset, and nothing counts that | fixed |
+| [ST1](st1-bad-sector.md) | One bad sector stops pruning and mending | fixed |
+| [ST2](st2-older-segment.md) | A flipped bit before the last segment can stop a validator | fixed |
+| [ST3](st3-expiry-after-absence.md) | Under retention, a rolling restart can leave an envelope without a verdict | fixed |
+| [ST4](st4-second-state.md) | A new disk under retention needs twice the memory | fixed |
+| [ST5](st5-epochs-outrun-a-download.md) | A snapshot is thrown away if an epoch ends while it is fetched | fixed |
+| [ST6](st6-damaged-delta-is-offered.md) | A damaged delta is offered again and again, until its holder restarts | fixed |
+| [ST7](st7-damaged-block-not-yet-executed.md) | A damaged block that is yet to be executed is not fetched again | fixed |
 | [SU1](su1-image-with-its-boot.md) | machines that were reverted without a boot were not in doubt | fixed |
 | [SU2 = OP4](su2-init-beside-a-peer-in-doubt.md) | `init` took the silence of peers in doubt for a new network | fixed |
 | [SU3](su3-doubt-ends-on-a-full-disk.md) | a doubt that ended on a full disk came back at the next start | fixed |
@@ -420,8 +447,8 @@ The letters of these ids name the part that was being tested.
 | [SU5](su5-different-ones-of-identical-trades.md) | Two members cancelled different ones of identical trades, and both settled | fixed |
 | [SU6](su6-a-request-with-other-details.md) | A sese.020 cancelled a trade that its details contradicted | fixed |
 | [SU7](su7-two-dividends-one-claim.md) | two dividends of one rate and record time pay one claim | fixed |
-| [SU8](su8-advice-blames-who-delivered.md) | An advice can blame the counterparty for a trade that has just settled | open |
-| [SU9](su9-date-with-an-offset.md) | A settlement time with an offset is advised as the day before | open |
+| [SU8](su8-advice-blames-who-delivered.md) | An advice can blame the counterparty for a trade that has just settled | fixed |
+| [SU9](su9-date-with-an-offset.md) | A settlement time with an offset is advised as the day before | fixed |
 | [SU10](su10-ring-among-many-fails.md) | a ring did not settle beside many fails in its security | fixed |
 | [SU11](su11-dismissal-has-no-culprit.md) | a member that took back its appointment voided sets, and was never kept out | fixed |
 | [SU12](su12-waits-for-a-dead-rival.md) | after races with a rival, a settler left a funded trade for a minute | fixed |
@@ -430,8 +457,10 @@ The letters of these ids name the part that was being tested.
 | [U2](u2-second-chain-goes-on.md) | a validator with evidence of another chain went on answering, forgot it, or did not say so | fixed |
 | [U3](u3-glitch-moves-block-time.md) | a glitch of six seconds moved block time by nine minutes | fixed |
 | [U4](u4-half-a-linked-group.md) | the SDKs sign a linked group that settles by half | fixed |
+| [U5](u5-a-cut-between-rows.md) | A bulk file that is cut between two rows passes for whole | open |
 | [U6](u6-again-sent-a-message-beside-its-correction.md) | `--again` sent a rejected message beside its correction | fixed |
+| [U7](u7-a-copied-file-pays-again.md) | A copied or renamed bulk file pays again | open |
 | [U9](u9-gains-that-no-settler-sees.md) | a member can collect a gain, and fail a loss that the settler cannot see or that is not due yet | open |
 | [U10](u10-a-stop-waives-honest-trades.md) | stopping a thief's booking also waives the net's honest trades | open |
-| [U13](u13-refused-and-ordered.md) | After a restart, or once it has its vote back, a validator can order an envelope that it has refused | open |
-| [U14](u14-f-falls-in-silence.md) | Two removals in a row lower f without `--allow-lower-f` | open |
+| [U13](u13-refused-and-ordered.md) | After a restart, or once it has its vote back, a validator can order an envelope that it has refused | fixed |
+| [U14](u14-f-falls-in-silence.md) | Two removals in a row lower f without `--allow-lower-f` | fixed |
