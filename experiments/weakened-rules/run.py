@@ -186,7 +186,7 @@ WEAKENINGS = {
         ("safety/block_tree.rs", "|_| !self.has_ended", "|_| WEAK || !self.has_ended"),
     ],
     "9: hear the signatures of an ended epoch": [
-        ("steps/mod.rs", "self.ended.is_some() && !message.is_history()", "!WEAK && SAME"),
+        ("steps/mod.rs", "(self.ended.is_some() || self.has_rival) && !message.is_history()", "!WEAK && SAME"),
     ],
     "9: believe a proof of another end than the certified one": [
         ("replica.rs", "last.epoch == claimed.epoch", "!WEAK && SAME"),
