@@ -1,5 +1,6 @@
 """What both pages say is what the ledger holds now. All of these share one network."""
 
+import itertools
 import os
 import re
 import signal
@@ -11,6 +12,7 @@ from playwright.sync_api import expect
 import tallyrun as t
 from desk import ISSUER, VENUE, Desk, in_seconds, open_desk
 from devnet import PATIENCE, eventually
+from known_issue import KnownIssue
 from test_console import expect_diagnosis, look_up
 from test_member_page import rows, sides
 
@@ -154,6 +156,45 @@ def test_a_trade_that_settles_while_the_page_reads_shows_no_lack(desk, page):
     expect(rows(page, "fails")).to_contain_text("EXACT")
     assert rows(page, "funding").all_inner_texts() == []
     assert "lack" not in rows(page, "fails").inner_text()
+
+
+IN_EVERY_READING = pytest.mark.xfail(strict=True, raises=KnownIssue, reason="CN31")
+
+
+@pytest.mark.parametrize(
+    ("member", "is_due", "readings"),
+    [(86, True, 3), (87, False, 1), pytest.param(88, False, 3, marks=IN_EVERY_READING)],
+)
+def test_nor_does_one_that_has_matched_meanwhile_with_its_cover(
+    desk, page, member, is_due, readings
+):
+    ours, theirs = zip((member, 89), desk.empty_accounts(member, 89), strict=True)
+    desk.fund({(ours[1], 5): 30})
+    match(desk, ours, theirs, "OWED", 30, 0, now := in_seconds(0))
+    eventually(lambda: desk.network.get(0, f"/v1/obligations?member={member}&due=true"))
+    numbers, tomorrow = itertools.count(), in_seconds(DAY)
+
+    def trade_first(route):
+        bought, sold = f"BOUGHT{next(numbers)}", f"SOLD{next(numbers)}"
+        match(desk, theirs, ours, bought, 10, 0, now if is_due else tomorrow)
+        match(desk, ours, theirs, sold, 10, 0, now)
+        [sale] = eventually(lambda: [it for it in desk.owed(member, due=True) if sold in it.trade])
+        height = desk.send([t.Settle((t.Leg(sale.id),))], VENUE)[0].height
+        route.continue_(url=f"{route.request.url}&min_height={height}")
+
+    # The page's day is that of the purchase, whatever the hour. It draws only once.
+    status = desk.network.get(0, "/v1/status") | {"time": tomorrow}
+    page.route("**/v1/status", lambda route: route.fulfill(json=status))
+    page.add_init_script("""
+        AbortSignal.timeout = () => undefined;
+        const isDrawn = () => !document.querySelector("#books").hidden;
+        Object.defineProperty(document, "hidden", { get: isDrawn });
+    """)
+    page.route(f"**/v1/accounts/{ours[1]}?*", trade_first, times=readings)
+    page.goto(f"{desk.network.urls[0]}/member.html?member={member}")
+    expect(page.locator("#fails")).to_contain_text("OWED")
+    if needs := rows(page, "funding").all_inner_texts():
+        raise KnownIssue(needs)
 
 
 def test_a_member_with_long_lists_is_told_of_news_and_of_a_dead_validator(desk, page):

@@ -1,6 +1,7 @@
 //! What a member's accounts must have for all of its obligations up to a date to settle.
 //!
 //! The list is read before the balances, and trades may settle in between. The member's notices say which have.
+//! A trade that matches in between makes no notice, and can feign a need. So a need is read again.
 
 use std::collections::{BTreeMap, HashMap};
 
@@ -19,10 +20,43 @@ use crate::{
     session::Session,
 };
 
+const MOST_READINGS: usize = 3;
+
 #[derive(Default)]
 struct Sums {
     gives: u128,
     gets: u128,
+}
+
+struct Reading {
+    height: Height,
+    /// Of the obligations.
+    count: usize,
+    /// What each gives, gets, has and needs.
+    positions: BTreeMap<(AccountId, AssetId), [u128; 4]>,
+}
+
+impl Reading {
+    fn needs(&self) -> Vec<((AccountId, AssetId), u128)> {
+        let all = self.positions.iter().map(|(&position, &[.., needs])| (position, needs));
+        all.filter(|&(_, needs)| needs > 0).collect()
+    }
+
+    /// The first that has no need or those of the one before, or else the last.
+    async fn confirmed<F: Future<Output = Result<Self>>>(
+        mut read: impl FnMut() -> F,
+    ) -> Result<Self> {
+        let (mut reading, mut earlier) = (read().await?, Vec::new());
+        for _ in 1..MOST_READINGS {
+            let needs = reading.needs();
+            if needs.is_empty() || needs == earlier {
+                break;
+            }
+            earlier = needs;
+            reading = read().await?;
+        }
+        Ok(reading)
+    }
 }
 
 /// What remained of one obligation, from each of these heights on.
@@ -56,15 +90,12 @@ async fn count_notices(member: PartyId, session: &Session) -> Result<u64> {
     Ok(party.with_context(|| format!("member {member} is not listed"))?.notices)
 }
 
-pub(super) async fn show(
+async fn read(
     mut filter: ObligationFilter,
-    until: Option<Timestamp>,
+    until: Timestamp,
     session: &Session,
-    assets: &Assets,
-    output: Output,
-) -> Result<()> {
+) -> Result<Reading> {
     let now = session.client.now();
-    let until = until.unwrap_or(Timestamp((now.day() + 1) * Timestamp::DAY_MS - 1));
     let member = filter.member.expect("--funding requires a member");
     let is_summed = move |owed: &Obligation| {
         owed.settle_at <= until && filter.due.is_none_or(|due| due == owed.due_since.is_some())
@@ -104,11 +135,27 @@ pub(super) async fn show(
     let sums = sum(states.values(), &heights);
 
     let accounts = super::by_id(reads);
+    let positions = sums.into_iter().map(|((account, asset), Sums { gives, gets })| {
+        let has = u128::from(accounts.get(&account).map_or(0, |read| read.available(asset)));
+        ((account, asset), [gives, gets, has, gives.saturating_sub(gets).saturating_sub(has)])
+    });
+    Ok(Reading { height, count, positions: positions.collect() })
+}
+
+pub(super) async fn show(
+    filter: ObligationFilter,
+    until: Option<Timestamp>,
+    session: &Session,
+    assets: &Assets,
+    output: Output,
+) -> Result<()> {
+    let until =
+        until.unwrap_or(Timestamp((session.client.now().day() + 1) * Timestamp::DAY_MS - 1));
+    let Reading { height, count, positions } =
+        Reading::confirmed(|| read(filter, until, session)).await?;
     let mut rows = vec![["ACCOUNT", "GIVES", "GETS", "HAS", "NEEDS"].map(String::from)];
     let mut all = Vec::new();
-    for ((account, asset), Sums { gives, gets }) in sums {
-        let has = u128::from(accounts.get(&account).map_or(0, |read| read.available(asset)));
-        let amounts = [gives, gets, has, gives.saturating_sub(gets).saturating_sub(has)];
+    for ((account, asset), amounts) in positions {
         let [gives, gets, has, needs] = amounts.map(|amount| assets.show_wide(asset, amount));
         rows.push([account.to_string(), gives, gets, has, needs]);
         let [gives, gets, has, needs] = amounts.map(|amount| amount.to_string());
@@ -119,4 +166,24 @@ pub(super) async fn show(
         format!("obligations that are due by {}: {count}\n{}", show_time(until), table(&rows));
     output.print(&json!({ "until": until, "obligations": count, "funding": all }), text);
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_need_is_read_again_until_it_is_gone_or_the_same() {
+        for needs in [&[0][..], &[10, 0], &[10, 10], &[20, 10, 10], &[1, 2, 3]] {
+            let mut unread = needs.iter();
+            let read = || {
+                let amounts = [0, 0, 0, *unread.next().unwrap()];
+                let positions = BTreeMap::from([((AccountId(1), AssetId(0)), amounts)]);
+                std::future::ready(Ok(Reading { height: Height(1), count: 1, positions }))
+            };
+            let shown = Reading::confirmed(read).await.unwrap();
+            assert_eq!(shown.positions.values().next().unwrap().last(), needs.last());
+            assert_eq!(unread.next(), None);
+        }
+    }
 }

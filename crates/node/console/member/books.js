@@ -32,6 +32,7 @@ export class Books {
   /** By obligation and then by height, what remained of it after each notice since the lists' reading began. */
   #changes = new Map();
   #nextNotice;
+  #listedIds;
 
   /** `earlier` are the same member's books, if there are any. */
   static async read(member, parties, earlier) {
@@ -88,11 +89,23 @@ export class Books {
     return this.#changes.has(id);
   }
 
-  /** What remained of a listed obligation when that account was read, or null if it had ended. */
+  /** The obligations that the notices tell of and the list lacks, each in one of its states. */
+  unlisted() {
+    const changed = [...this.#changes].filter(([id]) => !this.#isListed(id));
+    return changed.flatMap(([, states]) => [...states.values()].find(Boolean) ?? []);
+  }
+
+  #isListed(id) {
+    this.#listedIds ??= new Set(this.listed.map(({ obligation }) => obligation.id));
+    return this.#listedIds.has(id);
+  }
+
+  /** What remained of an obligation when that account was read, or null if it had ended or not begun. */
   whenRead(obligation, account) {
     const { height } = this.account(account);
     const change = [...(this.#changes.get(obligation.id) ?? [])].findLast(([since]) => since <= height);
-    return change ? change[1] : obligation;
+    if (change) return change[1];
+    return this.#isListed(obligation.id) ? obligation : null;
   }
 
   account(id) {

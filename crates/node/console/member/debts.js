@@ -34,17 +34,20 @@ export function reasons(obligation, books) {
   return found;
 }
 
-/** Each account and asset of the member that has too little for all of these. It reads those accounts. */
-export async function fundingNeeds(obligations, books) {
+/** Each account and asset of the member that has too little for all that is due before `end`. It reads those accounts. */
+export async function fundingNeeds(end, books) {
+  const isSummed = ({ settle_at }) => settle_at < end;
+  const obligations = books.listed.map(({ obligation }) => obligation).filter(isSummed);
   const own = obligations.flatMap(gains).filter(({ side }) => side.member === books.member);
   const debtors = new Set(netDebts(own).map(({ account }) => account));
   await books.readAccounts(debtors);
-  const gainsWhenRead = (listed, account) => {
-    const obligation = debtors.has(account) && books.whenRead(listed, account);
+  const gainsWhenRead = (known, account) => {
+    const obligation = debtors.has(account) && books.whenRead(known, account);
     return obligation ? gains(obligation).filter(({ side }) => side.account === account) : [];
   };
   const accountsOf = ({ low, high }) => [...new Set([low.account, high.account])];
-  const owed = obligations.flatMap((listed) => accountsOf(listed).flatMap((id) => gainsWhenRead(listed, id)));
+  const all = [...obligations, ...books.unlisted().filter(isSummed)];
+  const owed = all.flatMap((known) => accountsOf(known).flatMap((id) => gainsWhenRead(known, id)));
   const withBalance = (debt) => {
     const has = books.available(debt.account, debt.asset);
     return { ...debt, has, needs: debt.gives - debt.gets - has };

@@ -1,12 +1,13 @@
 // Keeps a member's page current. Its address has the member and the search, so that a fail can be linked to.
 
 import { every, get, usePass } from "../api.js";
-import { MOST_ITEMS, areComplete, findMember, pauseMsAfter } from "../lists.js";
+import { MOST_ITEMS, areComplete, findMember, patiently, pauseMsAfter } from "../lists.js";
 import { $, count, html, onSubmit, plural, sentence, show } from "../page.js";
 import { Books } from "./books.js";
 import { Desk, moment } from "./tables.js";
 
 const PERIOD_MS = 2000;
+const MOST_READINGS = 3;
 
 const address = new URL(location);
 const chosen = address.searchParams.get("member");
@@ -25,11 +26,19 @@ async function refresh() {
     return announce("unknown", title, "This page then shows its fails, obligations and positions.");
   }
   if (Date.now() >= readAgainAt) {
-    desk = await Desk.of(await Books.read(member, parties, desk?.books));
+    desk = await readDesk(member, parties, desk);
     await draw();
     readAgainAt = Date.now() + pauseMsAfter(desk.books);
   }
   summarise(health, parties[member]);
+}
+
+/** A trade that matches during a reading makes no notice, and can feign a need. So a new need is read again. */
+async function readDesk(member, parties, earlier, readings = MOST_READINGS) {
+  const read = await Desk.of(await Books.read(member, parties, earlier?.books));
+  const lacks = (some) => some?.needs.map(({ account, asset, needs }) => [account, asset, needs]).join();
+  if (read.needs.length === 0 || lacks(read) === lacks(earlier) || readings === 1) return read;
+  return readDesk(member, await patiently("v1/parties"), read, readings - 1);
 }
 
 function offer(parties, member) {

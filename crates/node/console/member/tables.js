@@ -150,13 +150,12 @@ export class Desk {
     );
     const tomorrow = (Math.floor(books.status.time / DAY_MS) + 1) * DAY_MS;
     const open = owed.filter(({ obligation }) => !obligation.due_since);
-    const byTonight = owed.filter(({ time }) => time < tomorrow).map(({ obligation }) => obligation);
     const hasAllOfToday = owed.length < MOST_ITEMS || owed.at(-1).time >= tomorrow;
     const ofOthers = books.others.filter(({ instruction }) => instruction.member !== books.member);
     return Object.assign(new Desk(), {
       books,
       hasAllOfToday,
-      needs: hasAllOfToday ? await fundingNeeds(byTonight, books) : [],
+      needs: hasAllOfToday ? await fundingNeeds(tomorrow, books) : [],
       fails: owed.filter(({ obligation }) => obligation.due_since),
       today: open.filter(({ time }) => time < tomorrow),
       later: open.filter(({ time }) => time >= tomorrow),
