@@ -1,6 +1,7 @@
 """Exports that begin at a snapshot, or that an earlier release has written."""
 
 import shutil
+import uuid
 from pathlib import Path
 
 from desk import Desk
@@ -29,6 +30,13 @@ def snapshot(desk: Desk) -> Path:
     file = eventually(copy)
     eventually(lambda: desk.client.account(0).height > int(file.stem))
     return file
+
+
+def copy_of(database: str) -> str:
+    server, name = database.rsplit("/", 1)
+    copy = f"books_{uuid.uuid4().hex}"
+    ask(f"{server}/postgres", f"CREATE DATABASE {copy} TEMPLATE {name}")
+    return f"{server}/{copy}"
 
 
 def take_back_to_format_11(database: str) -> None:

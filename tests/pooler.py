@@ -16,8 +16,8 @@ POOL = 12
 
 
 class Pooler:
-    def __init__(self, folder: Path, port: int, size: int) -> None:
-        self._size = size
+    def __init__(self, folder: Path, port: int, size: int, clients: int) -> None:
+        self._size, self._clients = size, clients
         self.config, self._port = folder / "pooler.ini", port
         self.url = f"postgresql://anybody@127.0.0.1:{port}/books"
 
@@ -28,7 +28,7 @@ class Pooler:
             f"dbname={server.path[1:]} user={server.username} password={server.password}\n"
             f"[pgbouncer]\nlisten_addr = 127.0.0.1\nlisten_port = {self._port}\nunix_socket_dir =\n"
             f"auth_type = any\npool_mode = transaction\ndefault_pool_size = {self._size}\n"
-            "admin_users = anybody\n"
+            f"max_client_conn = {self._clients}\nadmin_users = anybody\n"
         )
 
     def fail_over_to(self, database: str) -> None:
@@ -42,10 +42,10 @@ class Pooler:
 
 
 @contextlib.contextmanager
-def pooler_of(database: str, size: int = POOL) -> Iterator[Pooler]:
+def pooler_of(database: str, size: int = POOL, clients: int = 100) -> Iterator[Pooler]:
     with ports.claim(1, least=30_000) as port, tempfile.TemporaryDirectory() as folder:
         Path(folder).chmod(0o755)
-        pooler = Pooler(Path(folder), port, size)
+        pooler = Pooler(Path(folder), port, size, clients)
         pooler.configure(database)
         user = ["-u", "postgres"] if os.geteuid() == 0 else []
         program = shutil.which("pgbouncer") or "/usr/sbin/pgbouncer"

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import pwd
 import shutil
 import subprocess
 import tempfile
@@ -13,6 +14,7 @@ import pytest
 import trustme
 
 from devnet import PATIENCE, TALLYRUN, Devnet, eventually
+from known_issue import KnownIssue
 from outside import ports
 from pooler import POOL, pooler_of
 from readers import Postgres, ask
@@ -169,6 +171,19 @@ def test_the_password_is_found_where_psql_finds_it(network, books, tmp_path):
     assert export_once(network, url, PGPASSWORD=password)[0] == 0
 
 
+@pytest.mark.parametrize("comment", ["", "# Bücher"], ids=["plain", "latin-1"])
+def test_a_password_file_serves_the_systems_user_in_any_encoding(network, books, tmp_path, comment):
+    server, user = urlsplit(books), pwd.getpwuid(os.geteuid()).pw_name
+    if not ask(books, f"SELECT true FROM pg_roles WHERE rolname = '{user}'"):
+        ask(books, f"""CREATE USER "{user}" SUPERUSER PASSWORD '{server.password}'""")
+    file = tmp_path / "passwords"
+    file.write_text(f"{comment}\r\n*:*:*:{user}:{server.password}\r\n", "latin-1")
+    file.chmod(0o600)
+    url = f"postgresql://{server.hostname}:{server.port}{server.path}"
+    status, errors = export_once(network, url, PGPASSFILE=file, USER=user if comment else "")
+    assert status == 0, errors
+
+
 @pytest.mark.parametrize(
     ("name", "value", "option"),
     [
@@ -185,6 +200,7 @@ def test_the_password_is_found_where_psql_finds_it(network, books, tmp_path):
         ("PGREQUIREAUTH", "scram-sha-256", ""),
         ("PGSSLCRL", "revoked.pem", "?sslmode=require"),
         ("PGSSLROOTCERT", "missing.pem", "?sslmode=require"),
+        ("PGSSLROOTCERT", "missing.pem", "?sslmode=prefer"),
     ],
 )
 def test_a_demand_that_cannot_be_met_is_refused_by_name(network, books, name, value, option):
@@ -193,9 +209,13 @@ def test_a_demand_that_cannot_be_met_is_refused_by_name(network, books, name, va
     assert ask(books, "SELECT to_regclass('progress') IS NULL") == "t"
 
 
-def test_channel_binding_that_is_demanded_is_not_passed_over(network, books):
-    status, errors = export_once(network, books, PGCHANNELBINDING="require")
+def test_channel_binding_that_is_demanded_is_not_passed_over(network, books, server_files):
+    status, errors = export_once(network, f"{books}?sslmode=disable", PGCHANNELBINDING="require")
     assert status == 1 and "channel binding" in errors
+    url = f"{books}?channel_binding=require"
+    status, errors = export_once(network, url)
+    assert status == 1 and "certificate" in errors
+    assert export_once(network, url, PGSSLROOTCERT=server_files / "authority.pem")[0] == 0
 
 
 def test_the_export_goes_where_the_variables_send_psql(network, books):
@@ -235,7 +255,7 @@ def test_no_older_version_of_tls_is_used_than_was_asked_for(network, books, serv
     url = f"{books}?sslmode=require&sslrootcert={server_files}/authority.pem"
     status, errors = export_once(network, url, PGSSLMINPROTOCOLVERSION="TLSv1.3")
     assert status == 1 and "TLS" in errors
-    assert export_once(network, url, PGSSLMINPROTOCOLVERSION="TLSv1.2")[0] == 0
+    assert export_once(network, url, PGSSLMINPROTOCOLVERSION="tlsv1.2")[0] == 0
 
 
 def test_the_users_own_authority_takes_the_place_of_the_systems(
@@ -249,7 +269,8 @@ def test_the_users_own_authority_takes_the_place_of_the_systems(
     shutil.copy(server_files / "authority.pem", folder / "root.crt")
     assert export_once(network, url, **variables)[0] == 0
     (folder / "root.crl").touch()
-    assert "root.crl" in export_once(network, url, **variables)[1]
+    for mode in "verify-full", "prefer":
+        assert "root.crl" in export_once(network, f"{books}?sslmode={mode}", **variables)[1]
 
 
 def test_each_host_gets_its_own_fallback_and_password(network, books, tmp_path):
@@ -263,3 +284,22 @@ def test_each_host_gets_its_own_fallback_and_password(network, books, tmp_path):
             url = f"postgresql://{server.username}@{hosts}{server.path}?sslmode=prefer"
             status, errors = export_once(network, url, PGPASSFILE=file)
             assert status == 0, errors
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="EX38")
+def test_a_self_signed_certificate_may_be_its_own_authority(network, server_files):
+    own, key = server_files / "self.pem", server_files / "self.key"
+    request = "openssl req -x509 -nodes -subj /CN=localhost -addext subjectAltName=DNS:localhost"
+    subprocess.run([*request.split(), "-out", own, "-keyout", key], check=True)
+    shutil.chown(key, server_files.stat().st_uid)
+    settings = "ssl=on", f"ssl_cert_file={own}", f"ssl_key_file={key}"
+    # The module's other server has the usual port.
+    with ports.claim(1, least=30_000) as port, pytest.MonkeyPatch.context() as patch:
+        patch.setenv("PGPORT", str(port))
+        with contextlib.closing(Postgres(*settings)) as postgres:
+            url = f"{postgres.create()}?sslmode=verify-full&sslrootcert={own}"
+            assert ask(url, "SELECT 1") == "1"
+            status, errors = export_once(network, url)
+    if "CaUsedAsEndEntity" in errors:
+        raise KnownIssue(errors)
+    assert status == 0, errors

@@ -41,7 +41,7 @@ def test_it_migrates_under_kills_equals_a_new_export_and_keeps_its_readers(
         pytest.skip(f"git does not have release {release}")
     with (
         open_desk(tmp_path, "--no-settler", "--protocol", str(protocol)) as desk,
-        contextlib.closing(Postgres()) as postgres,
+        contextlib.closing(Postgres("jit=off")) as postgres,
     ):
         books, anew = postgres.create(), postgres.create()
         trade(desk, "BEFORE", protocol > 1)
@@ -62,7 +62,7 @@ def test_it_migrates_under_kills_equals_a_new_export_and_keeps_its_readers(
         trade(desk, "AFTER", protocol > 1)
         for database in books, anew:
             desk.run(f"export --once --postgres {database}")
-        for relation in RELATIONS.split():
-            rows = f"SELECT found::text FROM {relation} AS found ORDER BY 1"
-            assert ask(books, rows) == ask(anew, rows), relation
+        each = "SELECT '{0}', found::text FROM {0} AS found"
+        rows = " UNION ALL ".join(map(each.format, RELATIONS.split())) + " ORDER BY 1, 2"
+        assert ask(books, rows).splitlines() == ask(anew, rows).splitlines()
         assert "AFTER" in ask(books, page)

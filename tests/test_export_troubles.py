@@ -15,6 +15,7 @@ import pytest
 import tallyrun as t
 from desk import open_desk
 from devnet import PATIENCE, eventually
+from exports import copy_of
 from pooler import pooler_of
 from readers import Postgres, ask, load
 from test_export_connections import every_session
@@ -35,10 +36,15 @@ def postgres():
         yield postgres
 
 
-@pytest.fixture
-def books(desk, postgres):
+@pytest.fixture(scope="module")
+def opened(desk, postgres):
     desk.run(f"export --once --postgres {(database := postgres.create())}")
     return database
+
+
+@pytest.fixture
+def books(opened):
+    return copy_of(opened)
 
 
 @contextlib.contextmanager

@@ -11,6 +11,7 @@ use tallyrun_protocol::Epochs;
 use crate::{
     Error,
     database::{Connection, Transaction},
+    place,
 };
 
 /// What an exporter has last stored.
@@ -44,7 +45,7 @@ pub(crate) async fn reconcile(
     connection: &mut Connection,
     verifier: &Verifier,
 ) -> Result<Stored, Error> {
-    let sql = connection.transaction().await?;
+    let (sql, _) = place::enter(connection).await?;
     let stored = exchange(&sql, verifier).await?;
     sql.commit().await?;
     Ok(stored)

@@ -10,6 +10,12 @@ const OLDEST_FORMAT: i32 = 10;
 /// and then all of them. `views.sql` is always of the newest format, and is run after any step. A step that was
 /// released never changes.
 pub(crate) const STEPS: &[&str] = &[include_str!("clearing.sql"), include_str!("inherited.sql")];
+/// For each step, the tables that it locks against readers.
+const ALTERED: [&[&str]; STEPS.len()] = [
+    &["progress", "written_transactions"],
+    &["written_obligations", "written_dated_instructions", "memory", "shards"],
+];
+pub(crate) const VIEWS: &str = include_str!("views.sql");
 pub(crate) const FORMAT: i32 = OLDEST_FORMAT + STEPS.len() as i32;
 
 /// Keeps two exporters from both finding the database empty, or old.
@@ -25,6 +31,14 @@ pub(crate) async fn pending<'a>(
         return Err(Error::WithdrawnFormat(format));
     }
     steps.get((format - OLDEST_FORMAT) as usize..).ok_or(Error::LaterFormat(format))
+}
+
+/// Takes each lock that the `pending` steps and the views need, and that a reader could hold.
+pub(crate) async fn lock_out_readers(sql: &Transaction<'_>, pending: &[&str]) -> Result<(), Error> {
+    let views = VIEWS.lines().filter_map(|line| line.strip_prefix("CREATE OR REPLACE VIEW "));
+    let mut names = ALTERED[STEPS.len() - pending.len()..].concat();
+    names.extend(views.filter_map(|rest| rest.split(' ').next()));
+    Ok(sql.batch_execute(&include_str!("locks.sql").replace("NAMES", &names.join(","))).await?)
 }
 
 /// In the caller's transaction, so that a crash or a failed step leaves the database as it was.
@@ -58,7 +72,7 @@ mod tests {
 
     #[test]
     fn the_tables_and_views_change_only_with_the_format() {
-        let files = [&[include_str!("schema.sql"), include_str!("views.sql")], STEPS].concat();
+        let files = [&[include_str!("schema.sql"), VIEWS], STEPS].concat();
         let statements =
             files.into_iter().flat_map(str::lines).filter(|line| !line.trim().starts_with("--"));
         let words = Vec::from_iter(statements.flat_map(str::split_whitespace));

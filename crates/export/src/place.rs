@@ -4,13 +4,27 @@
 //! saw or committed. So a place is only what an exporter expects, and the transaction that builds on it checks it.
 
 use tallyrun_protocol::{Checkpoint, Digest, Height, PartyId, Timestamp};
+use tokio_postgres::error::SqlState;
 
 use crate::{
     Error, Export,
     cells::Time,
-    database::{Transaction, bigint},
+    database::{Connection, Transaction, bigint},
     migration::FORMAT,
 };
+
+/// Begins a transaction on an export that has been opened and migrated, unless this server has lost that. It also gives
+/// the height that readers see.
+pub(crate) async fn enter(connection: &mut Connection) -> Result<(Transaction<'_>, Height), Error> {
+    let sql = connection.transaction().await?;
+    let query = format!("SELECT height FROM progress WHERE format = {FORMAT}");
+    let row = match sql.query_typed(&query, &[]).await {
+        Err(error) if error.code() == Some(&SqlState::UNDEFINED_TABLE) => None,
+        rows => rows?.pop(),
+    };
+    let height = row.ok_or(Error::Moved)?.try_get::<_, i64>(0)?;
+    Ok((sql, Height(height.cast_unsigned())))
+}
 
 #[derive(Clone, Copy)]
 pub(crate) struct Place {

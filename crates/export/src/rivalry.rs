@@ -7,22 +7,32 @@ use std::time::Duration;
 use tallyrun_protocol::Height;
 use tokio::time::sleep;
 
-use crate::{Error, database::Connection};
+use crate::{Error, Until, batch::Turn, database::Connection, place};
 
 const SHORTEST_PATIENCE: Duration = Duration::from_secs(1);
 const LONGEST_PATIENCE: Duration = Duration::from_secs(3_600);
 
 pub(crate) struct Rivalry {
-    pub is_displaced: bool,
-    /// Where this exporter was to stop. It stands by no further.
-    pub goal: Height,
+    /// This exporter's last. Whatever failure has ended its work, it was displaced if the database has another.
+    turn: Option<Turn>,
+    /// Where this exporter is to stop, which never changes once it is known. It stands by no further.
+    pub goal: Option<Height>,
     /// The time that a rival gets for a run. It doubles until one of the two has enough.
     patience: Duration,
 }
 
 impl Rivalry {
-    pub(crate) fn new() -> Self {
-        Self { is_displaced: false, goal: Height(0), patience: SHORTEST_PATIENCE }
+    pub(crate) fn new(until: Until) -> Self {
+        let goal = match until {
+            Until::Height(height) => Some(height),
+            Until::Now => None,
+            Until::Stopped => Some(Height(u64::MAX)),
+        };
+        Self { turn: None, goal, patience: SHORTEST_PATIENCE }
+    }
+
+    pub(crate) fn note_turn(&mut self, turn: Turn) {
+        self.turn = Some(turn);
     }
 
     pub(crate) fn note_own_run(&mut self) {
@@ -30,16 +40,21 @@ impl Rivalry {
     }
 
     pub(crate) async fn stand_by(&mut self, connection: &mut Connection) -> Result<(), Error> {
-        if !std::mem::take(&mut self.is_displaced) {
-            return Ok(());
-        }
+        let Some((turn, goal)) = self.turn.zip(self.goal) else { return Ok(()) };
         let mut seen = None;
         loop {
-            let sql = connection.transaction().await?;
-            let height: i64 =
-                sql.query_one("SELECT height FROM progress", &[]).await?.try_get(0)?;
+            let entered = place::enter(connection).await;
+            if let Err(Error::Moved) = entered {
+                self.turn = None;
+            }
+            let (sql, height) = entered?;
+            let is_own = turn.lasts(&sql).await?;
             sql.commit().await?;
-            if seen.replace(height) == Some(height) || Height(height.cast_unsigned()) >= self.goal {
+            if is_own {
+                return Ok(());
+            }
+            if seen.replace(height) == Some(height) || height >= goal {
+                self.turn = None;
                 self.patience = (self.patience * 2).min(LONGEST_PATIENCE);
                 return Ok(());
             }

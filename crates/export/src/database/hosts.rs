@@ -81,8 +81,10 @@ impl Failure {
         self.class() == Some("28")
     }
 
+    /// PgBouncer has one code for all of its refusals.
     fn is_for_now(&self) -> bool {
         matches!(self.class(), Some("53" | "57"))
+            || self.to_string().starts_with("no more connections allowed")
     }
 
     fn class(&self) -> Option<&str> {

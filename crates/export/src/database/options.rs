@@ -158,7 +158,7 @@ impl Setting {
     }
 
     pub(super) fn among<T: Copy>(&self, choices: &[(&str, T)]) -> Result<T, Error> {
-        let found = choices.iter().find(|(name, _)| *name == self.value);
+        let found = choices.iter().find(|(name, _)| name.eq_ignore_ascii_case(&self.value));
         found.map(|&(_, choice)| choice).ok_or_else(|| {
             let names = Vec::from_iter(choices.iter().map(|&(name, _)| name));
             self.invalid(&format!("one of {}", names.join(", ")))

@@ -9,21 +9,23 @@ use std::{
 use tokio_postgres::{Config, config::Host};
 
 /// It is read for each connection, since some hosted databases replace their passwords every few minutes.
-pub(super) fn find(file: Option<&Path>, config: &Config) -> Option<String> {
+pub(super) fn find(file: Option<&Path>, config: &Config) -> Option<Vec<u8>> {
     let path = file.map(PathBuf::from).or_else(|| Some(env::home_dir()?.join(".pgpass")))?;
     let is_private = fs::metadata(&path).ok()?.permissions().mode() & 0o077 == 0;
-    let text = fs::read_to_string(path).ok().filter(|_| is_private)?;
-    text.lines().find_map(|line| in_line(line, config))
+    let bytes = fs::read(path).ok().filter(|_| is_private)?;
+    bytes.split(|byte| b"\r\n".contains(byte)).find_map(|line| in_line(line, config))
 }
 
-/// `config` names one server.
-pub(super) fn in_line(line: &str, config: &Config) -> Option<String> {
+/// `config` names one server. The line may be in any encoding.
+fn in_line(line: &[u8], config: &Config) -> Option<Vec<u8>> {
     let [host, port, database, user, password, ..] = &fields(line)[..] else { return None };
-    let fits = |field: &str, value: Option<&str>| field == "*" || Some(field) == value;
-    let own_user = config.get_user().map(String::from).or_else(|| env::var("USER").ok());
+    let fits = |field: &[u8], value: Option<&str>| {
+        field == b"*" || Some(field) == value.map(str::as_bytes)
+    };
+    let own_user = config.get_user().map(String::from).or_else(|| whoami::username().ok());
     let names_host = match config.get_hosts().first()? {
         Host::Tcp(name) => fits(host, Some(name)),
-        Host::Unix(folder) => host == "localhost" || fits(host, folder.to_str()),
+        Host::Unix(folder) => host == b"localhost" || fits(host, folder.to_str()),
     };
     let is_ours = names_host
         && fits(port, Some(&config.get_ports().first()?.to_string()))
@@ -32,15 +34,15 @@ pub(super) fn in_line(line: &str, config: &Config) -> Option<String> {
     is_ours.then(|| password.clone())
 }
 
-fn fields(line: &str) -> Vec<String> {
+fn fields(line: &[u8]) -> Vec<Vec<u8>> {
     let mut fields = Vec::new();
-    let mut field = String::new();
-    let mut characters = line.chars();
-    while let Some(character) = characters.next() {
-        match character {
-            ':' => fields.push(std::mem::take(&mut field)),
-            '\\' => field.push(characters.next().unwrap_or('\\')),
-            _ => field.push(character),
+    let mut field = Vec::new();
+    let mut bytes = line.iter().copied();
+    while let Some(byte) = bytes.next() {
+        match byte {
+            b':' => fields.push(std::mem::take(&mut field)),
+            b'\\' => field.push(bytes.next().unwrap_or(b'\\')),
+            _ => field.push(byte),
         }
     }
     fields.push(field);
@@ -64,7 +66,11 @@ mod tests {
             ("*:*:*:bob:word", None),
             ("*:*:*:*", None),
         ] {
-            assert_eq!(in_line(line, &config).as_deref(), password, "{line}");
+            assert_eq!(
+                in_line(line.as_bytes(), &config).as_deref(),
+                password.map(str::as_bytes),
+                "{line}"
+            );
         }
     }
 }

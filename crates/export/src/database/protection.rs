@@ -78,8 +78,9 @@ impl Protection {
 
         let authorities = match wish {
             Wish::Disable => RootCertStore::empty(),
-            Wish::Allow | Wish::Prefer => authorities(options).unwrap_or(RootCertStore::empty()),
-            Wish::Require => authorities(options)?,
+            // TLS comes only after the clear was refused, so without authorities there is no connection.
+            Wish::Allow => authorities(options).unwrap_or(RootCertStore::empty()),
+            Wish::Prefer | Wish::Require => authorities(options)?,
         };
         #[expect(deprecated, reason = "ring is not post-quantum, but needs only a C compiler")]
         let provider = Arc::new(rustls::crypto::ring::default_provider());
@@ -113,7 +114,8 @@ fn wish(options: &Options) -> Result<Wish, Error> {
     let of_variable = Setting::of_variable("PGSSLMODE").map(|it| it.among(WISHES)).transpose()?;
     let is_implied = Setting::of_variable("PGREQUIRESSL")
         .is_some_and(|it| it.value.starts_with('1'))
-        || options.text("sslrootcert") == Some("system");
+        || options.text("sslrootcert") == Some("system")
+        || options.choice("channel_binding", BINDINGS)? == Some(ChannelBinding::Require);
     Ok(stated.max(of_variable).max(is_implied.then_some(Wish::Require)).unwrap_or(Wish::Allow))
 }
 

@@ -1,0 +1,13 @@
+# EX38: The export refuses certificates that `psql` takes
+
+State: open
+
+**Found by** the tester of the export's fixes.
+
+**How it showed.** With `verify-full`, a self-signed certificate that `sslrootcert` names ends it with `CaUsedAsEndEntity`, and one of X.509 version 1 with `UnsupportedCertVersion`. So does 0.4.0. Under `prefer`, any certificate that fails the check leads to the clear.
+
+**Cause.** rustls checks certificates by the rules of the web, which OpenSSL does not.
+
+**What a fix needs.** A verifier of our own, with its checks of names, dates and signatures. None was tried.
+
+**Test.** `test_a_self_signed_certificate_may_be_its_own_authority` in `tests/test_export_connections.py`. It is expected to fail.
