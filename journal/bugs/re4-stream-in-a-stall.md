@@ -12,4 +12,4 @@ State: fixed
 
 **Test.** `a_stream_of_blocks_outlasts_a_stall`.
 
-**Cost.** A waiting stream no longer gives way to a new connection, just as a long poll does not.
+**Cost.** A waiting stream no longer gives way to a new connection, just as a long poll does not. That was a mistake, since a long poll has an end: [SR20](sr20-streams-of-the-departed.md) replaced the mark.

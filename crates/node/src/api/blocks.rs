@@ -1,6 +1,6 @@
 //! The certified chain from any height and index onward, as pages and as a stream.
 
-use std::iter;
+use std::{iter, sync::Arc};
 
 use axum::{Extension, body::Body, http::header, response::IntoResponse};
 use futures::{TryStreamExt, stream};
@@ -13,8 +13,8 @@ use tallyrun_protocol::{
 use tokio::time::timeout_at;
 
 use super::{
+    connections::Connection,
     extract::{Caller, Query, TimeoutMs},
-    guard::StillOwed,
     history,
     json_blocks::JsonBlocks,
     reply::{Format, Reply},
@@ -59,13 +59,21 @@ pub(crate) async fn page(caller: Caller, Query(params): Query<Params>) -> Reply 
 }
 
 /// The stream breaks off rather than skip a block.
-pub(crate) async fn stream(caller: Caller, Query(params): Query<Params>) -> Reply {
+pub(crate) async fn stream(
+    caller: Caller,
+    Extension(connection): Extension<Arc<Connection>>,
+    Query(params): Query<Params>,
+) -> Reply {
     check(&caller.shared, &params)?;
     let format = caller.format;
     let pages = stream::try_unfold(params, move |params| {
-        let caller = caller.clone();
+        let (caller, connection) = (caller.clone(), connection.clone());
         async move {
+            // Whoever waits for a later block than the next is idle, since that may never come.
+            certified(&caller.shared, Height(params.height.0 - 1)).await;
+            let _following = connection.follow();
             certified(&caller.shared, params.height).await;
+            let _owed = connection.owe();
             let payer = caller.address.clone();
             let next = move |shared: &Shared| {
                 let blocks = read(shared, params)?;
@@ -82,7 +90,7 @@ pub(crate) async fn stream(caller: Caller, Query(params): Query<Params>) -> Repl
     });
     let content_type = if format == Format::Binary { BINARY } else { "application/x-ndjson" };
     let body = Body::from_stream(pages.try_flatten());
-    Ok(([(header::CONTENT_TYPE, content_type)], Extension(StillOwed), body).into_response())
+    Ok(([(header::CONTENT_TYPE, content_type)], body).into_response())
 }
 
 fn check(shared: &Shared, params: &Params) -> Result<(), Problem> {

@@ -54,11 +54,17 @@ pub(crate) struct Connection {
 struct Activity {
     /// The requests that the validator is working on.
     owed: usize,
+    /// The streams that wait for the next block.
+    following: usize,
     last: Instant,
 }
 
 /// While this lives, the client is waiting for the validator and is not idle.
 pub(crate) struct Owed<'a>(&'a Connection);
+
+/// While this lives, the connection may be idle for as long as nobody needs its place. A stall has no
+/// deadline, and the HTTP library does not always notice that a client has gone.
+pub(crate) struct Following<'a>(&'a Connection);
 
 impl Connections {
     pub(crate) fn new(mut limits: Limits, limited: ByReason) -> Self {
@@ -83,13 +89,15 @@ impl Connections {
             (self.new_address(None), None)
         } else {
             let host = self.host(from);
-            if Arc::strong_count(&host.count) > limits.address_connections {
-                return None;
+            let has_its_share = Arc::strong_count(&host.count) > limits.address_connections;
+            let (address, count) = (host.address.clone(), host.count.clone());
+            if has_its_share {
+                self.evict_the_idlest(|it| Arc::ptr_eq(&it.address, &address) && it.is_overdue())?;
             }
-            (host.address.clone(), Some(host.count.clone()))
+            (address, Some(count))
         };
         self.make_room()?;
-        let activity = Mutex::new(Activity { owed: 0, last: Instant::now() });
+        let activity = Mutex::new(Activity { owed: 0, following: 0, last: Instant::now() });
         let connection = Arc::new(Connection {
             limits,
             address,
@@ -139,11 +147,16 @@ impl Connections {
             self.open.retain(|connection| connection.strong_count() > 0);
         }
         if self.is_full() {
-            let idle = (self.open.iter().enumerate())
-                .filter_map(|(place, open)| Some((open.upgrade()?.idle_since()?, place)));
-            if let Some(idlest) = self.open.swap_remove(idle.min()?.1).upgrade() {
-                let _ = idlest.evicted.set(());
-            }
+            self.evict_the_idlest(|_| true)?;
+        }
+        Some(())
+    }
+
+    fn evict_the_idlest(&mut self, may_go: impl Fn(&Arc<Connection>) -> bool) -> Option<()> {
+        let idle = (self.open.iter().enumerate())
+            .filter_map(|(place, it)| Some((it.upgrade().filter(&may_go)?.idle_since()?, place)));
+        if let Some(idlest) = self.open.swap_remove(idle.min()?.1).upgrade() {
+            let _ = idlest.evicted.set(());
         }
         Some(())
     }
@@ -153,6 +166,11 @@ impl Connection {
     pub(crate) fn owe(&self) -> Owed<'_> {
         self.activity.lock().owed += 1;
         Owed(self)
+    }
+
+    pub(crate) fn follow(&self) -> Following<'_> {
+        self.activity.lock().following += 1;
+        Following(self)
     }
 
     /// Holds memory that cannot be refused, or else closes the connection.
@@ -193,7 +211,13 @@ impl Connection {
 
     fn patience_ends(&self, patience: Duration) -> Option<Instant> {
         let now = Instant::now();
-        Some(self.idle_since().unwrap_or(now) + patience).filter(|&end| end > now)
+        let Activity { owed, following, last } = *self.activity.lock();
+        let since = if owed + following == 0 { last } else { now };
+        Some(since + patience).filter(|&end| end > now)
+    }
+
+    fn is_overdue(&self) -> bool {
+        self.idle_since().is_some_and(|since| since.elapsed() >= self.limits.patience())
     }
 
     fn idle_since(&self) -> Option<Instant> {
@@ -205,7 +229,14 @@ impl Connection {
 impl Drop for Owed<'_> {
     fn drop(&mut self) {
         let mut activity = self.0.activity.lock();
-        *activity = Activity { owed: activity.owed - 1, last: Instant::now() };
+        activity.owed -= 1;
+        activity.last = Instant::now();
+    }
+}
+
+impl Drop for Following<'_> {
+    fn drop(&mut self) {
+        self.0.activity.lock().following -= 1;
     }
 }
 

@@ -31,6 +31,7 @@ const HEADER_BYTES: usize = 256;
 const FRAME_BYTES: usize = 1 << 10;
 
 /// Marks a streamed reply for whose parts the client waits as for a whole one, so that it is not idle meanwhile.
+/// Such a reply must have a deadline, since its connection gives way to nobody.
 #[derive(Clone)]
 pub(crate) struct StillOwed;
 
@@ -54,7 +55,7 @@ pub(crate) fn serve(
 
 async fn answer(
     mut router: Router,
-    connection: &Connection,
+    connection: &Arc<Connection>,
     request: Request,
     held: &mut Held,
 ) -> Reply {
@@ -65,6 +66,7 @@ async fn answer(
         body = receive(body, connection, held).await.map_err(Refusal)?.into();
     }
     head.extensions.insert(connection.address.clone());
+    head.extensions.insert(connection.clone());
     let _owed = connection.owe();
     let Ok(response) = router.call(Request::from_parts(head, body)).await;
     Ok(response)
