@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** Neither health nor a reload looked at the certificate's dates.
 
-**Fix.** Health fails, and says so, while a certificate of the chain has expired or is not valid yet. A reload refuses such a one. A start does not, since the network would lose a vote for it.
+**Fix.** Health fails, and says so, while a certificate of the chain has expired or is not valid yet. A reload refuses such a one. A start does not, since the network would lose a vote for it. [SR21](sr21-old-cross-signature.md) narrowed this to the validator's own certificate.
 
 **Test.** `a_certificate_outside_its_dates_fails_health_and_is_not_reloaded`.
 

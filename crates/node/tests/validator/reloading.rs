@@ -124,3 +124,27 @@ async fn a_certificate_outside_its_dates_fails_health_and_is_not_reloaded() {
     network.reload(0).unwrap();
     eventually(healthy).await;
 }
+
+#[tokio::test]
+async fn an_expired_certificate_that_clients_do_not_need_stops_neither_health_nor_a_reload() {
+    let mut network = Network::lay_out(1);
+    let dir = network.layout.validators[0].dir.clone();
+    let tls = Tls { certificate: dir.join("api.crt"), key: dir.join("api.key") };
+    let own = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
+    let mut terms = rcgen::CertificateParams::default();
+    terms.not_after = rcgen::date_time_ymd(2020, 5, 30);
+    let expired = terms.self_signed(&rcgen::KeyPair::generate().unwrap()).unwrap();
+    fs::write(dir.join("trusted.crt"), own.cert.pem()).unwrap();
+    fs::write(&tls.certificate, own.cert.pem() + &expired.pem()).unwrap();
+    fs::write(&tls.key, own.signing_key.serialize_pem()).unwrap();
+    network.config(0).api.tls = Some(tls);
+    network.start(0, Default::default());
+    network.reload(0).unwrap();
+
+    let port = network.config(0).api.listen.port();
+    let mut config = client::Config::new([format!("https://localhost:{port}")]);
+    config.authorities = Some(dir.join("trusted.crt"));
+    let client = Client::new(Verifier::new(&network.layout.genesis).unwrap(), config).unwrap();
+    let trouble = async || client.status(0, PATIENCE).await.unwrap().health.reason;
+    eventually(async || trouble().await.is_none().then_some(())).await;
+}
