@@ -9,7 +9,10 @@ use tallyrun_protocol::{
     AccountId, Decision, Motion, PublicKey, Reconfiguration, Timestamp, Transaction, ValidatorId,
 };
 
-use crate::session::Session;
+use crate::{output, session::Session};
+
+/// A draft can be written and signed without a network, so what can do without it does not wait for long.
+const PATIENCE: Duration = Duration::from_secs(5);
 
 /// Returns the block time by which its envelope must be dated, if this machine's clock will not do. With
 /// `is_unchecked`, no validator is asked for its keys.
@@ -18,6 +21,36 @@ pub(crate) async fn check(
     is_unchecked: bool,
     session: &Session,
 ) -> Result<Option<Timestamp>> {
+    check_all_but_the_clock(transaction, is_unchecked, session).await?;
+    time_for_setting_the_clock(transaction, session).await
+}
+
+/// The same for a draft with that expiry. Its writer has dated it by the chain, so without a network that date
+/// stands in for block time. Whoever sends it must call [`time_for_setting_the_clock`].
+pub(crate) async fn check_drafted(
+    transaction: &Transaction,
+    expiry: Timestamp,
+    is_unchecked: bool,
+    session: &Session,
+) -> Result<()> {
+    check_all_but_the_clock(transaction, is_unchecked, session).await?;
+    let Some(ahead_ms) = clock_setting(transaction) else { return Ok(()) };
+    match session.client.account(AccountId(0), session.timeout.min(PATIENCE)).await {
+        Ok(read) => check_clock(ahead_ms, read.proof.checkpoint().time),
+        Err(error) => {
+            output::note(format!(
+                "block time is not known ({error}), so this goes by the draft's date"
+            ));
+            check_clock(ahead_ms, expiry)
+        }
+    }
+}
+
+async fn check_all_but_the_clock(
+    transaction: &Transaction,
+    is_unchecked: bool,
+    session: &Session,
+) -> Result<()> {
     for (new, usage) in transaction.new_keys() {
         ensure!(
             new.holds(session.network.network, usage),
@@ -35,14 +68,12 @@ pub(crate) async fn check(
         }
         _ => {}
     }
-    time_for_setting_the_clock(transaction, session).await
+    Ok(())
 }
 
 /// A governor who forgets `--motion` would open a second motion, and neither would pass.
 async fn refuse_a_twin(decision: &Decision, session: &Session) -> Result<()> {
-    // A draft can be written without a network, so this does not wait for long.
-    let listed =
-        session.client.list("/v1/motions", session.timeout.min(Duration::from_secs(5))).await;
+    let listed = session.client.list("/v1/motions", session.timeout.min(PATIENCE)).await;
     let open: Vec<Motion> = listed.map(|listed| listed.list).unwrap_or_default();
     if let Some(Motion { id, .. }) = open.iter().find(|motion| motion.decision == *decision) {
         bail!("motion {id} already proposes this; to approve it, add `--motion {id}`");
@@ -70,24 +101,29 @@ const CLOCK_SLACK_MS: u64 = 3_600_000;
 
 /// The proven block time, if this sets the clock. Such an envelope must be dated by the chain, since by
 /// a true clock it would have expired.
-async fn time_for_setting_the_clock(
+pub(crate) async fn time_for_setting_the_clock(
     transaction: &Transaction,
     session: &Session,
 ) -> Result<Option<Timestamp>> {
-    let (Transaction::Propose { decision } | Transaction::Approve { decision, .. }) = transaction
-    else {
-        return Ok(None);
-    };
-    let Decision::Reconfigure { change: Reconfiguration::SetClock { ahead_ms } } = **decision
-    else {
-        return Ok(None);
-    };
+    let Some(ahead_ms) = clock_setting(transaction) else { return Ok(None) };
     let time = session.account(AccountId(0)).await?.proof.checkpoint().time;
-    let gap_ms = time.since(tallyrun_client::now());
+    check_clock(ahead_ms, time)?;
+    Ok(Some(time))
+}
+
+fn clock_setting(transaction: &Transaction) -> Option<u64> {
+    match transaction.decision()? {
+        Decision::Reconfigure { change: Reconfiguration::SetClock { ahead_ms } } => Some(*ahead_ms),
+        _ => None,
+    }
+}
+
+fn check_clock(ahead_ms: u64, block_time: Timestamp) -> Result<()> {
+    let gap_ms = block_time.since(tallyrun_client::now());
     ensure!(
         ahead_ms <= gap_ms.saturating_add(CLOCK_SLACK_MS),
         "block time is only {} s ahead of this machine's clock, and this would move it on for good",
         gap_ms / 1_000
     );
-    Ok(Some(time))
+    Ok(())
 }

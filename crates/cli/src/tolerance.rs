@@ -7,13 +7,15 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use tallyrun_ledger::NOTICE_MS;
 use tallyrun_protocol::{
-    AccountId, Decision, EpochRecord, Reconfiguration, SeatStatus, Transaction, ValidatorId,
+    AccountId, Decision, EpochRecord, Height, Reconfiguration, SeatStatus, Transaction, ValidatorId,
 };
 use tokio::time::{Instant, sleep};
 
 use crate::{output, session::Session};
 
 const PAUSE: Duration = Duration::from_millis(200);
+/// How long a quorum has to say how far the chain has got. Not all of them need be within this machine's reach.
+const QUORUM_PATIENCE: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub(crate) struct Consent {
@@ -23,7 +25,7 @@ pub(crate) struct Consent {
 }
 
 impl Consent {
-    /// To be called before the transactions are signed.
+    /// To be called before the transactions are signed, and before a draft that was signed earlier is sent.
     pub(crate) async fn check<'a>(
         &self,
         transactions: impl IntoIterator<Item = &'a Transaction>,
@@ -61,20 +63,29 @@ impl Consent {
     }
 
     /// A proven read brings the present epoch. But a change that is decided shows in checkpoints only
-    /// after its notice, so this reads on until all that was decided by the first read is in force.
+    /// after its notice, so this reads on until all that was decided before the call is in force.
     async fn learn_the_validators(&self, session: &Session) -> Result<()> {
-        let read = async || anyhow::Ok(*session.account(AccountId(0)).await?.proof.checkpoint());
-        let mut latest = read().await?;
+        let Session { client, timeout, .. } = session;
+        let read = async |least| {
+            anyhow::Ok(
+                *client.account_from(AccountId(0), least, *timeout).await?.proof.checkpoint(),
+            )
+        };
         // Whoever has agreed to a fall need not wait, and may be expelling a thief.
         if self.allow_lower_f {
-            return Ok(());
+            return read(Height(0)).await.map(drop);
         }
-        let noticed = latest.time + NOTICE_MS;
-        let deadline = Instant::now() + Duration::from_millis(NOTICE_MS) + session.timeout;
+        // One validator may be behind, so the present is what a quorum says, or else this machine's clock.
+        let present = client.present_height(QUORUM_PATIENCE.min(*timeout)).await.ok();
+        let mut latest = read(present.unwrap_or(Height(0))).await?;
+        let now = if present.is_some() { latest.time } else { latest.time.max(client.now()) };
+        let noticed = now + NOTICE_MS;
+        let deadline = Instant::now() + Duration::from_millis(NOTICE_MS) + *timeout;
         while latest.time < noticed || latest.ending || latest.next_epoch.is_some() {
             ensure!(Instant::now() < deadline, "an earlier change may not be in force yet");
             sleep(PAUSE).await;
-            latest = read().await?;
+            // A validator that is cut off would give the same checkpoint for ever.
+            latest = read(latest.height + 1).await?;
         }
         Ok(())
     }

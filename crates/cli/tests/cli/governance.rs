@@ -1,5 +1,5 @@
 use serde_json::{Value, json};
-use tallyrun_protocol::{ProvenKey, Reconfiguration, development};
+use tallyrun_protocol::{Content, ProvenKey, Reconfiguration, development};
 
 use crate::shell::Shell;
 
@@ -108,4 +108,51 @@ fn a_draft_passes_the_guards_of_the_command_that_could_have_written_it() {
             shell.expect(1, &format!("sign altered --id {} --key clerk.key", id.as_str().unwrap()));
         assert!(said.contains(reason), "{said}");
     }
+}
+
+#[test]
+fn removals_are_judged_by_the_present_although_the_first_validator_is_cut_off() {
+    let shell = Shell::new();
+    let _devnet = shell.devnet("--validators 8");
+    let _frozen = crate::cut_off::freeze_the_first(&shell);
+    shell.ok("govern change-validators --remove 7");
+    // As on another machine.
+    std::fs::remove_dir_all(shell.path("state")).unwrap();
+    shell.fails("govern change-validators --remove 6", "from 2 (of 7 validators) to 1 (of 6");
+}
+
+#[test]
+fn a_finished_draft_is_judged_again_before_it_is_sent() {
+    let shell = Shell::new();
+    let _devnet = shell.devnet("--validators 5");
+    shell.ok("govern change-validators --remove 4 --draft first");
+    shell.ok("govern change-validators --remove 3 --draft second");
+    shell.ok("sign first");
+    let said = shell.expect(6, "sign second");
+    assert!(said.contains("has not sent the draft: this lowers f from 1 (of 4"), "{said}");
+    shell.ok("sign second --allow-lower-f");
+    shell.ok("sign second");
+}
+
+#[test]
+fn a_draft_that_sets_the_clock_is_signed_without_a_network() {
+    let shell = Shell::new();
+    let devnet = shell.devnet("--validators 1");
+    shell.ok("keys new clerk.key");
+    let clerk = shell.ok("keys show clerk.key");
+    shell.ok(&format!("govern set-clock --ahead-s 60 --cosigner {clerk} --draft near"));
+    devnet.stop(rustix::process::Signal::TERM);
+    let read = |name| serde_json::from_str::<Value>(&shell.read(name)).unwrap();
+    let mut far = read("near");
+    far["content"]["entries"][0]["transaction"]["propose"]["decision"]["reconfigure"]["change"] =
+        json!(Reconfiguration::SetClock { ahead_ms: 86_400_000 });
+    far["signatures"] = json!([null, null]);
+    shell.write("far", &far.to_string());
+    let sign = |status, name| {
+        let id = serde_json::from_value::<Content>(read(name)["content"].take()).unwrap().id();
+        shell.expect(status, &format!("sign {name} --id {id} --key clerk.key --timeout 200ms"))
+    };
+    assert!(sign(1, "far").contains("would move it on for good"));
+    assert!(sign(6, "near").contains("has not sent the draft"));
+    assert!(read("near")["signatures"][1].is_string());
 }

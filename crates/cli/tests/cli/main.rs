@@ -4,6 +4,7 @@
 mod absences;
 mod bulk;
 mod ceremony;
+mod cut_off;
 mod devnet;
 mod drafts;
 mod epochs;
