@@ -40,10 +40,10 @@ fn pay(shell: &Shell, via: usize) -> u64 {
     number(&shell.json(&format!("account 100 --validator {via}"))["height"]).unwrap()
 }
 
-/// The height from which the validator at the first address holds the chain without a gap.
-fn oldest(shell: &Shell) -> Option<u64> {
+/// The height from which this validator holds the chain without a gap.
+fn oldest(shell: &Shell, validator: usize) -> Option<u64> {
     let report: Value = serde_json::from_slice(&shell.run("status --json").stdout).ok()?;
-    number(&report["validators"][0]["status"]["oldest"])
+    number(&report["validators"][validator]["status"]["oldest"])
 }
 
 fn number(value: &Value) -> Option<u64> {
@@ -98,11 +98,11 @@ fn after_each_validator_has_been_away_a_first_export_succeeds_from_any_one_of_th
     pay(&shell, 0);
 
     let mut listing: Value = serde_json::from_str(&shell.read("net/network.json")).unwrap();
-    for only in shell.validators() {
+    for (validator, only) in shell.validators().into_iter().enumerate() {
         // The export is given no other address to turn to.
         (0..4).for_each(|seat| listing["validators"][seat]["api"] = only["api"].clone());
         shell.write("net/network.json", &listing.to_string());
-        wait_for(|| oldest(&shell) == Some(1));
+        wait_for(|| oldest(&shell, validator) == Some(1));
         let postgres = Postgres::new();
         shell.ok(&format!("export --postgres {} --once", postgres.url()));
         let exported = postgres.query("SELECT count(*) FROM transactions WHERE kind = 'transfer'");
