@@ -46,6 +46,7 @@ POSTS = {
 GETS = {
     "/v1/envelopes/{id}": f"/v1/envelopes/{NOTHING}?wait=none",
     "/v1/accounts/{id}": "/v1/accounts/0",
+    "/v1/checkpoints/{id}": "/v1/checkpoints/1",
     "/v1/endings/{id}": f"/v1/endings/{NOTHING}?timeout_ms=0",
     "/v1/members/{id}/notices": "/v1/members/0/notices?timeout_ms=0",
     "/v1/members/{id}/instructions": "/v1/members/0/instructions",
