@@ -193,7 +193,9 @@ impl Disk {
         }
         let stretch =
             self.folder.watch(self.reader.backfill.add(heights, &self.config, &self.folder))?;
-        stretch.merge(|bytes| self.folder.check_room(bytes).is_ok(), pause)
+        let merged = stretch.merge(|bytes| self.folder.check_room(bytes).is_ok(), pause);
+        // Retention may have taken its files meanwhile.
+        if stretch.is_removed() { Ok(()) } else { merged }
     }
 
     /// Drops the oldest history until the rest fits the budget, but keeps the height `keep` and

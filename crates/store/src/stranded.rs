@@ -68,7 +68,14 @@ impl Stranded {
             let Some((_, checksum)) = parse_name(&path).filter(|it| it.0.contains(&height)) else {
                 continue;
             };
-            let bytes = fs::read(&path).at(&path)?;
+            let bytes = match fs::read(&path).at(&path) {
+                // The error may pass, and this may be the only copy.
+                Err(error) if error.is_bad_sector() => {
+                    tracing::warn!("{error}");
+                    continue;
+                }
+                read => read?,
+            };
             let content = (crc32fast::hash(&bytes) == checksum).then_some(&bytes);
             let content = content.and_then(|bytes| postcard::from_bytes(bytes).ok());
             match content.and_then(Content::into_blocks) {

@@ -73,9 +73,8 @@ impl Log {
         for (nth, &place) in opening.alive.iter().enumerate() {
             let record = match (log.payload(place), opening.labels.get(nth)) {
                 // It reads as pruned if its file is lost, and the mark was written anew.
-                (Err(Error::Damaged { .. } | Error::Pruned), _) if rigour == Rigour::Lenient => {
-                    continue;
-                }
+                (Err(Error::Pruned), _) if rigour == Rigour::Lenient => continue,
+                (Err(error), _) if rigour == Rigour::Lenient && error.is_damage() => continue,
                 // It has most likely been superseded since.
                 (Err(error), Some(label)) if error.is_damage() => label.clone(),
                 (read, _) => read?,

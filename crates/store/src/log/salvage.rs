@@ -1,7 +1,8 @@
 //! Opening a log that consensus does not depend on, whatever damage it has.
 //!
 //! What such a log loses can be computed or fetched again, but it may also be the only copy. So as little
-//! as possible is given up, and that is moved aside. An error of I/O is not damage, and changes nothing.
+//! as possible is given up, and that is moved aside. An error of I/O in the last segment may pass, so it
+//! cuts nothing off, and fails the opening.
 
 use std::{
     fs::File,
@@ -33,7 +34,11 @@ impl Log {
             if !folder::exists(dir)? {
                 recovery::create(dir)?;
             }
-            match Mark::read(dir).and_then(|mark| load(dir, mark, key)) {
+            let mark = Mark::read(dir).map_err(|error| match error.is_bad_sector() {
+                true => Error::damaged(Mark::path(dir), 0u64),
+                false => error,
+            });
+            match mark.and_then(|mark| load(dir, mark, key)) {
                 Ok((log, mark, last)) => return Ok((log.resume(mark, segment_bytes)?, last)),
                 Err(error @ Error::Damaged { .. }) => tracing::warn!("{error}"),
                 Err(error) => return Err(error),
@@ -77,9 +82,10 @@ fn mend(dir: &Path, numbers: &[u32]) -> Result<()> {
     let last = Segment::open(dir, numbers[numbers.len() - 1])?;
     let file_end = Position::start_of(last.number).after(last.len()? as usize);
     let synced = last.scan(file_end, |_, _| Ok(()))?;
-    if unless_damaged(last.opening())?.is_none() {
+    match last.opening() {
         // It will be moved aside whole.
-        return Ok(());
+        Err(Error::Damaged { .. }) => return Ok(()),
+        opening => drop(opening?),
     }
     if synced < file_end {
         folder::copy_aside(&last.path)?;
@@ -114,7 +120,7 @@ fn segments(dir: &Path) -> Result<Vec<(u32, PathBuf)>> {
 
 pub(crate) fn unless_damaged<T>(read: Result<T>) -> Result<Option<T>> {
     match read {
-        Err(Error::Damaged { .. }) => Ok(None),
+        Err(error) if error.is_damage() => Ok(None),
         read => read.map(Some),
     }
 }

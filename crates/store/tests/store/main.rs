@@ -4,6 +4,7 @@ mod backfill;
 mod crashes;
 mod damage;
 mod folder;
+mod measuring;
 mod model;
 mod reading;
 mod results;

@@ -12,6 +12,13 @@ use crate::{
 };
 
 #[cfg(target_os = "linux")]
+fn make_unreadable(file: &std::path::Path) {
+    fs::remove_file(file).unwrap();
+    // Nothing is mapped at the first addresses of a process, so reading them gives EIO.
+    std::os::unix::fs::symlink("/proc/self/mem", file).unwrap();
+}
+
+#[cfg(target_os = "linux")]
 #[test]
 fn a_segment_that_cannot_be_read_stops_neither_mending_nor_pruning() {
     for side in ["chain", "results"] {
@@ -19,9 +26,7 @@ fn a_segment_that_cannot_be_read_stops_neither_mending_nor_pruning() {
         let chain = with_gaps(&mut Store::open(dir.path(), config(10_000)).unwrap().0, &[]);
         let files = segments(&dir.path().join(side));
         let bad = &files[files.len() / 2];
-        fs::remove_file(bad).unwrap();
-        // Nothing is mapped at the first addresses of a process, so reading them gives EIO.
-        std::os::unix::fs::symlink("/proc/self/mem", bad).unwrap();
+        make_unreadable(bad);
 
         let store = Store::open(dir.path(), config(10_000)).unwrap().0;
         let (reader, disk) = (store.reader(), store.disk());
@@ -63,4 +68,42 @@ fn a_damaged_record_that_the_last_segment_has_superseded_does_not_stop_a_start()
         assert_eq!(Summary::of(&recovered), Summary::expected(&records));
         flip(older, offset);
     }
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn no_unreadable_file_but_the_last_segment_of_results_or_a_stretch_stops_a_start() {
+    for log in ["results", "backfill/000000000150"] {
+        for is_mark in [false, true] {
+            let dir = scratch();
+            let mut store = Store::open(dir.path(), config(10_000)).unwrap().0;
+            let chain = with_gaps(&mut store, &[51..=150]);
+            fill_in(&store, &chain, 51..=150);
+            drop(store);
+            let log = dir.path().join(log);
+            let before_the_last = segments(&log).into_iter().nth_back(1).unwrap();
+            make_unreadable(&if is_mark { log.join("MARK") } else { before_the_last });
+
+            let reader = Store::open(dir.path(), config(10_000)).unwrap().0.reader();
+            let is_read = |&height: &u64| matches!(reader.results(Height(height)), Ok(Some(_)));
+            let read = (1..=300).filter(is_read).count();
+            assert!(if is_mark { read == 300 } else { (260..300).contains(&read) }, "{read}");
+            assert_eq!(reader.with_results().count(), read as u64);
+        }
+    }
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn an_unreadable_file_of_stranded_blocks_stays_and_hides_no_other() {
+    let dir = scratch();
+    let mut store = Store::open(dir.path(), config(3000)).unwrap().0;
+    let chain = with_gaps(&mut store, &[101..=150]);
+    let blocks = Vec::from_iter(chain[100..103].iter().map(|it| it.committed.clone()));
+    store.append(&Record::Stranded(blocks[..2].to_vec())).unwrap();
+    let bad = files(&dir.path().join("stranded")).remove(0);
+    store.append(&Record::Stranded(blocks[1..].to_vec())).unwrap();
+    make_unreadable(&bad);
+    assert_eq!(store.reader().stranded_around(Height(102)).unwrap(), blocks[1..]);
+    assert!(bad.is_symlink());
 }
