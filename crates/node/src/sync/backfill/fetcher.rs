@@ -59,6 +59,14 @@ pub(super) struct Fetcher<'a> {
     errands: VecDeque<Errand>,
     /// How many heights made a usual page, where the last one was.
     page_heights: u64,
+    is_winding_down: bool,
+}
+
+/// What a [`Fetcher`] has learned of its peers and their pages.
+pub(super) struct Sources {
+    sources: BTreeMap<ValidatorId, Duration>,
+    reserve: BTreeMap<ValidatorId, Duration>,
+    page_heights: u64,
 }
 
 /// A page that a peer has been asked for.
@@ -86,6 +94,7 @@ impl<'a> Fetcher<'a> {
             reserve,
             errands,
             page_heights: 1,
+            is_winding_down: false,
         }
     }
 
@@ -99,6 +108,24 @@ impl<'a> Fetcher<'a> {
         Self { reserve: peers.map(|peer| (peer, MAX_ANSWER_TIME)).collect(), ..self }
     }
 
+    /// Goes on with the sources of an earlier one.
+    pub(super) fn resuming(self, Sources { sources, reserve, page_heights }: Sources) -> Self {
+        Self { sources, reserve, page_heights, ..self }
+    }
+
+    pub(super) fn into_sources(self) -> Sources {
+        Sources { sources: self.sources, reserve: self.reserve, page_heights: self.page_heights }
+    }
+
+    /// It asks for no further pages, and only reads those that are on their way.
+    pub(super) fn wind_down(&mut self) {
+        self.is_winding_down = true;
+    }
+
+    pub(super) fn has_wound_down(&self, top: Height) -> bool {
+        self.is_winding_down && self.errands.front().is_none_or(|errand| errand.request.top != top)
+    }
+
     pub(super) fn has_sources(&self) -> bool {
         !self.sources.is_empty()
     }
@@ -110,7 +137,9 @@ impl<'a> Fetcher<'a> {
         page: &mut Page<impl Content>,
     ) -> Result<Option<(ValidatorId, Failure)>, Stopped> {
         let started = Instant::now();
-        self.ask_ahead(top);
+        if !self.is_winding_down {
+            self.ask_ahead(top);
+        }
         let Some(&Errand { peer, request, .. }) = self.errands.front() else { return Ok(None) };
         let failure = self.read_first(page)?;
         self.errands.pop_front();

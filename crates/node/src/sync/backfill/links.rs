@@ -11,6 +11,7 @@ use std::{
 use bytes::Bytes;
 use rand::seq::IndexedRandom;
 use tallyrun_protocol::{Checkpoint, CheckpointProof, Digest, Epochs, Height, ValidatorId, codec};
+use tallyrun_store::Heights;
 
 use crate::{
     frames::backfill::{Reply, Request, Wanted},
@@ -19,6 +20,21 @@ use crate::{
 
 /// For an answer, which is one small reply.
 const PATIENCE: Duration = Duration::from_secs(2);
+
+/// The heights of gaps whose checkpoints have been seen to be held.
+#[derive(Default)]
+pub(super) struct Linked {
+    pub heights: Heights,
+    with_results: Heights,
+}
+
+impl Linked {
+    /// A checkpoint may have been held only with its results, so it is in doubt once those are damaged or pruned.
+    pub(super) fn forget_lost(&mut self, with_results: Heights) {
+        self.heights = self.heights.without(&self.with_results.without(&with_results));
+        self.with_results = with_results;
+    }
+}
 
 pub(super) struct Links<'a> {
     pub ask: &'a dyn Fn(ValidatorId, Request),

@@ -3,7 +3,7 @@
 //! A validator that takes a peer's snapshot skips the heights before it. If it never got them, a
 //! network whose validators were each away once would end with nobody holding the whole chain.
 //!
-//! The `filler` decides what to fill in, and the `fetcher` whom to ask. Peers answer with a
+//! The `filler` decides what to fill in, a `turn` at a time, and the `fetcher` whom to ask. Peers answer with a
 //! page of heights, the highest first. Each `page` is verified against the one above, so a liar can only waste time.
 //!
 //! Damage makes gaps too, and `scrub` looks for it. Results whose blocks are held can be had without
@@ -20,4 +20,5 @@ mod recent;
 pub(crate) mod recompute;
 pub(crate) mod scrub;
 mod stranded;
+mod turn;
 mod unexecuted;
