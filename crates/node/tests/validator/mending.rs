@@ -9,17 +9,24 @@ use std::{
         atomic::{AtomicBool, Ordering::Relaxed},
         mpsc,
     },
+    time::Duration,
 };
 
+use futures::{StreamExt, stream};
 use tallyrun_consensus::Message;
 use tallyrun_node::{Hooks, audit, config::History};
-use tallyrun_protocol::{Height, api::Fate};
+use tallyrun_protocol::{
+    AssetId, CertifiedBlock, Entry, Envelope, Height, Transaction,
+    api::{Fate, Status},
+    development,
+};
+use tokio::time::timeout;
 
 use crate::{
     disks::{damage, grow, until_gauge},
     epochs::replace_keys,
     gaps::{read_chain, start_by_snapshot},
-    network::{Network, OPENING_CASH, eventually},
+    network::{Network, OPENING_CASH, PAYEE, PAYER, eventually},
     sieve::sieve,
     snapshots::{cash, frequent, pruned_past, running, snapshot_above, snapshots},
 };
@@ -199,10 +206,7 @@ async fn the_only_source_of_a_snapshot_stops_offering_what_is_damaged() {
             true => deltas().pop().unwrap(),
             false => snapshots(&data).pop().unwrap().1,
         };
-        let bytes = fs::read(&file).unwrap();
-        let at = if is_delta { 40 } else { bytes.len() - 2_000 };
-        let opened = fs::File::options().write(true).open(&file).unwrap();
-        opened.write_all_at(&[bytes[at] ^ 1], at as u64).unwrap();
+        flip(&file, if is_delta { 40 } else { fs::read(&file).unwrap().len() - 2_000 });
 
         fs::remove_dir_all(&network.config(3).data).unwrap();
         network.config(3).history.max_replay_mib = 0;
@@ -282,4 +286,154 @@ async fn health_fails_while_pruning_or_mending_does() {
     until_it_says(&network, "cannot fill in history").await;
     fs::remove_file(data.join("backfill")).unwrap();
     network.until(3, |status| status.health.healthy && status.oldest == Height(1)).await;
+}
+
+/// In place, since the file may be in use.
+fn flip(file: &Path, at: usize) {
+    let byte = fs::read(file).unwrap()[at];
+    let opened = fs::File::options().write(true).open(file).unwrap();
+    opened.write_all_at(&[byte ^ 1], at as u64).unwrap();
+}
+
+#[tokio::test]
+async fn a_recent_result_that_is_damaged_after_its_block_was_pruned_is_fetched_again() {
+    let mut network = running(History { min_results_ms: None, ..pruning() }).await;
+    let (envelope, never_sent) = (network.payment(25, 100_000), network.payment(1, 0));
+    let settled = network.settle(3, &envelope).await;
+    pruned_past(&network, 3, settled.height()).await;
+    // That empties its memory of recent blocks.
+    network.stop(3);
+    network.start_the_rest().await;
+    until_gauge(&network, 3, "unchecked_heights", |left| left == 0).await;
+    pruned_past(&network, 3, grow(&network, 3).await).await;
+
+    let id = envelope.id();
+    for file in files(&network.config(3).data.join("results"), "log") {
+        let found = fs::read(&file).unwrap().windows(32).position(|it| it == id.0);
+        found.into_iter().for_each(|at| flip(&file, at));
+    }
+    let fate = async |envelope: &Envelope| {
+        let (id, expiry, body) =
+            (envelope.id(), envelope.content().expiry, envelope.outline().body);
+        network.get(3, &format!("/v1/envelopes/{id}?wait=none&expiry={expiry}&body={body}")).await
+    };
+    eventually(async || matches!(fate(&envelope).await, Ok(Fate::Certified(_))).then_some(()))
+        .await;
+    assert!(matches!(fate(&never_sent).await, Ok(Fate::Expired(_))));
+    assert!(network.config(3).data.join("recomputed").exists());
+}
+
+#[tokio::test]
+async fn the_filling_of_a_long_gap_holds_up_neither_health_nor_the_mending_of_later_heights() {
+    let mut network = Network::lay_out(4);
+    let serve_mib_per_second = Some(1.try_into().unwrap());
+    network.config(0).history = History { serve_mib_per_second, ..frequent() };
+    for peer in [1, 2] {
+        network.start(peer, Hooks { hides_up_to: Height(u64::MAX), ..Hooks::default() });
+    }
+    network.start_the_rest().await;
+    network.stop(3);
+    // The only source needs over half a minute for these.
+    let transfer =
+        Transaction::Transfer { from: PAYER, to: PAYEE, asset: AssetId::CASH, quantity: 1 };
+    let entry = Entry { reference: "x".repeat(32).parse().unwrap(), ..Entry::new(transfer) };
+    let key = development::party_key(development::member_of(PAYER));
+    let sign = |nonce| {
+        let (id, expiry) = (network.layout.genesis.network(), tallyrun_client::now() + 100_000);
+        Envelope::sign(id, expiry, nonce, vec![entry.clone(); 5_000], &[&key]).unwrap()
+    };
+    let send = async |nonce| drop(network.settle(nonce as usize % 3, &sign(nonce)).await);
+    stream::iter(0..160).for_each_concurrent(12, &send).await;
+    let last = grow(&network, 0).await;
+    snapshot_above(&mut network, 0, last).await;
+
+    let data = network.config(3).data.clone();
+    symlink("nowhere/at/all", data.join("backfill")).unwrap();
+    start_by_snapshot(&mut network, 3, last).await;
+    until_it_says(&network, "cannot fill in history").await;
+    fs::remove_file(data.join("backfill")).unwrap();
+    let is_filling = |status: Status| status.oldest > Height(1);
+    assert!(is_filling(network.until(3, |status| status.health.healthy).await));
+
+    let envelope = network.payment(25, 100_000);
+    let height = network.settle(3, &envelope).await.height();
+    grow(&network, 3).await;
+    let (file, at) = eventually(async || {
+        files(&data.join("chain"), "log").into_iter().find_map(|file| {
+            let bytes = fs::read(&file).unwrap();
+            Some((
+                file,
+                bytes.windows(envelope.bytes().len()).position(|it| it == envelope.bytes())?,
+            ))
+        })
+    })
+    .await;
+    flip(&file, at);
+    let path = format!("/v1/blocks?height={height}&limit=1");
+    eventually(async || {
+        network.get::<Vec<CertifiedBlock>>(3, &path).await.ok();
+        data.join(format!("backfill/{:012}", height.0)).exists().then_some(())
+    })
+    .await;
+    assert!(is_filling(network.until(3, |status| status.oldest <= height).await));
+}
+
+/// Validators 0 and 1 stand still with so many uncertified blocks, and the only snapshot is damaged. Validator 3
+/// asks for it, and executes nothing until the sender is dropped. The flag lets endorsements pass again.
+async fn stalled_with_a_damaged_snapshot(
+    uncertified: u64,
+) -> (Network, mpsc::Sender<()>, Arc<AtomicBool>) {
+    let snapshot_period_ms = (1 << 60).try_into().unwrap();
+    let delta_period_ms = 300.try_into().unwrap();
+    let mut network = Network::lay_out(4);
+    network.config(0).history = History { snapshot_period_ms, delta_period_ms, ..frequent() };
+    let endorses = Arc::new(AtomicBool::new(true));
+    for peer in 0..3 {
+        let endorses = endorses.clone();
+        let passes =
+            move |it: &Message, _| endorses.load(Relaxed) || !matches!(it, Message::Endorsement(_));
+        network.start(peer, sieve(passes));
+    }
+    network.start_the_rest().await;
+    network.stop(3);
+    snapshot_above(&mut network, 0, Height(0)).await;
+    grow(&network, 0).await;
+    endorses.store(false, Relaxed);
+    let envelope = network.payment(25, 100_000);
+    network.submit(0, "committed", envelope.bytes()).await.unwrap();
+    network.until(0, |status| status.executed > status.certified + uncertified).await;
+    network.stop(2);
+    let (_, file) = snapshots(&network.config(0).data).pop().unwrap();
+    flip(&file, fs::read(&file).unwrap().len() - 2_000);
+
+    fs::remove_dir_all(&network.config(3).data).unwrap();
+    network.config(3).history.max_replay_mib = 0;
+    let (release, held) = mpsc::channel::<()>();
+    let before_block = Box::new(move |_: &_, _: &mut _| _ = held.recv());
+    network.start(3, Hooks { before_block: Some(before_block), ..Hooks::default() });
+    (network, release, endorses)
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue ST30")]
+async fn a_damaged_snapshot_is_replaced_however_many_blocks_are_uncertified() {
+    let (mut network, _release, _) = stalled_with_a_damaged_snapshot(66).await;
+    let data = network.config(0).data.clone();
+    eventually(async || files(&data.join("snapshots"), "damaged").pop()).await;
+    let replaced = timeout(Duration::from_secs(2), snapshot_above(&mut network, 0, Height(0)));
+    assert!(replaced.await.is_ok(), "known issue ST30");
+}
+
+#[tokio::test]
+async fn a_damaged_snapshot_is_replaced_though_the_chain_has_stalled_on_an_uncertified_block() {
+    let (mut network, release, endorses) = stalled_with_a_damaged_snapshot(4).await;
+    snapshot_above(&mut network, 3, Height(0)).await;
+
+    drop(release);
+    endorses.store(true, Relaxed);
+    network.start_the_rest().await;
+    for validator in [0, 3] {
+        grow(&network, validator).await;
+        assert_eq!(cash(&network, validator).await, OPENING_CASH - 25);
+    }
 }
