@@ -351,9 +351,6 @@ async fn the_filling_of_a_long_gap_holds_up_neither_health_nor_the_mending_of_la
     symlink("nowhere/at/all", data.join("backfill")).unwrap();
     start_by_snapshot(&mut network, 3, last).await;
     until_it_says(&network, "cannot fill in history").await;
-    fs::remove_file(data.join("backfill")).unwrap();
-    let is_filling = |status: Status| status.oldest > Height(1);
-    assert!(is_filling(network.until(3, |status| status.health.healthy).await));
 
     let envelope = network.payment(25, 100_000);
     let height = network.settle(3, &envelope).await.height();
@@ -368,6 +365,8 @@ async fn the_filling_of_a_long_gap_holds_up_neither_health_nor_the_mending_of_la
         })
     })
     .await;
+    fs::remove_file(data.join("backfill")).unwrap();
+    eventually(async || data.join("backfill").exists().then_some(())).await;
     flip(&file, at);
     let path = format!("/v1/blocks?height={height}&limit=1");
     eventually(async || {
@@ -375,14 +374,13 @@ async fn the_filling_of_a_long_gap_holds_up_neither_health_nor_the_mending_of_la
         data.join(format!("backfill/{:012}", height.0)).exists().then_some(())
     })
     .await;
-    assert!(is_filling(network.until(3, |status| status.oldest <= height).await));
+    let status = network.until(3, |status| status.health.healthy && status.oldest <= height).await;
+    assert!(status.oldest > Height(1), "it has closed the long gap first");
 }
 
-/// Validators 0 and 1 stand still with so many uncertified blocks, and the only snapshot is damaged. Validator 3
-/// asks for it, and executes nothing until the sender is dropped. The flag lets endorsements pass again.
-async fn stalled_with_a_damaged_snapshot(
-    uncertified: u64,
-) -> (Network, mpsc::Sender<()>, Arc<AtomicBool>) {
+/// Validators 0 and 1 stand still with so many uncertified blocks, and the only snapshot has turned out damaged.
+/// The flag lets endorsements pass again.
+async fn stalled_with_a_damaged_snapshot(uncertified: u64) -> (Network, Arc<AtomicBool>) {
     let snapshot_period_ms = (1 << 60).try_into().unwrap();
     let delta_period_ms = 300.try_into().unwrap();
     let mut network = Network::lay_out(4);
@@ -404,29 +402,38 @@ async fn stalled_with_a_damaged_snapshot(
     network.until(0, |status| status.executed > status.certified + uncertified).await;
     network.stop(2);
     let (_, file) = snapshots(&network.config(0).data).pop().unwrap();
-    flip(&file, fs::read(&file).unwrap().len() - 2_000);
+    fs::write(&file, []).unwrap();
 
+    let release = ask_for_a_snapshot(&mut network);
+    eventually(async || (!file.exists()).then_some(())).await;
+    drop(release);
+    network.stop(3);
+    (network, endorses)
+}
+
+/// Starts validator 3 on an empty disk. It executes nothing until the sender is dropped, and endorses nothing.
+fn ask_for_a_snapshot(network: &mut Network) -> mpsc::Sender<()> {
     fs::remove_dir_all(&network.config(3).data).unwrap();
     network.config(3).history.max_replay_mib = 0;
-    let (release, held) = mpsc::channel::<()>();
+    let (release, held) = mpsc::channel();
     let before_block = Box::new(move |_: &_, _: &mut _| _ = held.recv());
-    network.start(3, Hooks { before_block: Some(before_block), ..Hooks::default() });
-    (network, release, endorses)
+    let hooks = sieve(|it, _| !matches!(it, Message::Endorsement(_)));
+    network.start(3, Hooks { before_block: Some(before_block), ..hooks });
+    release
 }
 
 #[tokio::test]
 #[should_panic(expected = "known issue ST30")]
 async fn a_damaged_snapshot_is_replaced_however_many_blocks_are_uncertified() {
-    let (mut network, _release, _) = stalled_with_a_damaged_snapshot(66).await;
-    let data = network.config(0).data.clone();
-    eventually(async || files(&data.join("snapshots"), "damaged").pop()).await;
+    let (mut network, _) = stalled_with_a_damaged_snapshot(66).await;
     let replaced = timeout(Duration::from_secs(2), snapshot_above(&mut network, 0, Height(0)));
     assert!(replaced.await.is_ok(), "known issue ST30");
 }
 
 #[tokio::test]
 async fn a_damaged_snapshot_is_replaced_though_the_chain_has_stalled_on_an_uncertified_block() {
-    let (mut network, release, endorses) = stalled_with_a_damaged_snapshot(4).await;
+    let (mut network, endorses) = stalled_with_a_damaged_snapshot(4).await;
+    let release = ask_for_a_snapshot(&mut network);
     snapshot_above(&mut network, 3, Height(0)).await;
 
     drop(release);
