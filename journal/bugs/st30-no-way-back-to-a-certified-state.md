@@ -12,4 +12,4 @@ certificate, or has begun a regular snapshot since. It then offers nothing until
 **What was considered.** Keeping all of it would let memory grow with the uncertified blocks, and beginning a snapshot needs a state with nothing to undo. Executing again from the genesis needs all blocks, and
 with those the peer could replay by itself. Neither was built.
 
-**Test.** `a_damaged_snapshot_is_replaced_however_many_blocks_are_uncertified`, which is expected to fail.
+**Test.** `the_last_certified_state_can_be_saved_however_many_blocks_have_committed_since`, which is expected to fail. The stall in the test of ST6 shows it on whole validators if it is given 66 uncertified blocks, which takes 19 s.

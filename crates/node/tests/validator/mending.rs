@@ -9,18 +9,14 @@ use std::{
         atomic::{AtomicBool, Ordering::Relaxed},
         mpsc,
     },
-    time::Duration,
 };
 
 use futures::{StreamExt, stream};
 use tallyrun_consensus::Message;
 use tallyrun_node::{Hooks, audit, config::History};
 use tallyrun_protocol::{
-    AssetId, CertifiedBlock, Entry, Envelope, Height, Transaction,
-    api::{Fate, Status},
-    development,
+    AssetId, CertifiedBlock, Entry, Envelope, Height, Transaction, api::Fate, development,
 };
-use tokio::time::timeout;
 
 use crate::{
     disks::{damage, grow, until_gauge},
@@ -378,9 +374,9 @@ async fn the_filling_of_a_long_gap_holds_up_neither_health_nor_the_mending_of_la
     assert!(status.oldest > Height(1), "it has closed the long gap first");
 }
 
-/// Validators 0 and 1 stand still with so many uncertified blocks, and the only snapshot has turned out damaged.
+/// Validators 0 and 1 stand still with uncertified blocks, and the only snapshot has turned out damaged.
 /// The flag lets endorsements pass again.
-async fn stalled_with_a_damaged_snapshot(uncertified: u64) -> (Network, Arc<AtomicBool>) {
+async fn stalled_with_a_damaged_snapshot() -> (Network, Arc<AtomicBool>) {
     let snapshot_period_ms = (1 << 60).try_into().unwrap();
     let delta_period_ms = 300.try_into().unwrap();
     let mut network = Network::lay_out(4);
@@ -399,7 +395,7 @@ async fn stalled_with_a_damaged_snapshot(uncertified: u64) -> (Network, Arc<Atom
     endorses.store(false, Relaxed);
     let envelope = network.payment(25, 100_000);
     network.submit(0, "committed", envelope.bytes()).await.unwrap();
-    network.until(0, |status| status.executed > status.certified + uncertified).await;
+    network.until(0, |status| status.executed > status.certified + 4).await;
     network.stop(2);
     let (_, file) = snapshots(&network.config(0).data).pop().unwrap();
     fs::write(&file, []).unwrap();
@@ -423,16 +419,8 @@ fn ask_for_a_snapshot(network: &mut Network) -> mpsc::Sender<()> {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue ST30")]
-async fn a_damaged_snapshot_is_replaced_however_many_blocks_are_uncertified() {
-    let (mut network, _) = stalled_with_a_damaged_snapshot(66).await;
-    let replaced = timeout(Duration::from_secs(2), snapshot_above(&mut network, 0, Height(0)));
-    assert!(replaced.await.is_ok(), "known issue ST30");
-}
-
-#[tokio::test]
 async fn a_damaged_snapshot_is_replaced_though_the_chain_has_stalled_on_an_uncertified_block() {
-    let (mut network, endorses) = stalled_with_a_damaged_snapshot(4).await;
+    let (mut network, endorses) = stalled_with_a_damaged_snapshot().await;
     let release = ask_for_a_snapshot(&mut network);
     snapshot_above(&mut network, 3, Height(0)).await;
 
