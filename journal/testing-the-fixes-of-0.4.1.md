@@ -16,23 +16,32 @@ This page has how far each got, what the fixes cost, and the leads that nobody h
 | The second fixes of files, and those of the console and of LI4 to LI6 | FI40 to FI42, CN11, CN12 | The recorded cases, and cutting off two abusive observers |
 | The fixes of forks | None, but it was mostly reading. Its leads brought three more fixes, and LI7 and LI8 | The proof's changes against the code, and four recorded attacks |
 | The fixes of the settler | None, but it was only reading and the recorded cases | |
+| The clients' record, with restores and mixed releases | RE14 to RE16 | 340,072 requests in nine runs: no loss, fork or false answer. Six say nothing of time |
+| Lying validators again, with the fixes of forks | LI9 to LI13 | About 170 restores, 100 kills and 10,000 receipts, of which none moved |
+| The ledger and the settler | LE9 to LE17 | 139 random days with 1,318 kills, in which no debt rose by over 1.16 units. Release 0.4.0 had 13 rises in three days |
+| The fixes of the core and the settler | CO7 to CO12, LE18, LE19 | 96 random days, and 31 changes to and from 0.3.1 |
+| The fixes of storage | ST20 to ST25 | About 350 power cuts, 48 damaged files and 54,000 certified answers |
+| The fixes of the export | EX30 to EX36, CN30 | Three random runs with 15 failovers and 31 freezes, all equal to the chain |
+| The third fixes of files | FI50 to FI58 | Two random days with 246 kills, and ten false answers to a renewal |
+| The fixes of the API | SR20 to SR23 | 95 stalls in which 9,200 blocks were undone, with 23,763 true balances |
+| The second fixes of clients | CL30 to CL35 | |
 
-The readers judged three changed tests to be weaker. Two tests of clocks wait longer for a true correction, as the new rule does.
+The readers judged some changed tests to be weaker. Two tests of clocks wait longer for a true correction, as the new rule does.
 The old network fakes its files' times of birth, and so does not test the rule that reads them.
-The new random test of a folder excuses a missing rejection for any version of an accepted `TxId`, which only retries need.
 
-Nobody else has yet tried the fixes of OP11 to OP14, CL12 to CL15, FI40 and CN12, or the later ones of stranded blocks.
+Nobody else has yet tried the fixes of OP11 to OP14, CL12 to CL15, FI40 and CN12, or those of the finds in the table's last six rows. Each of those six testers found at least one bug that a fix had brought.
 
 ## What the fixes cost
 
-`quayline-local --seconds 30` on a quiet machine of 32 EPYC cores, in turns, with the seeds 7109101 to 7109103. It includes the fixes of LI1 to LI6 and SR1.
+Both ran on a quiet machine of 32 EPYC cores, in turns, with the seeds 7109101 to 7109103.
 
-| | The worst member's p99, ms | Processor time, s |
-|---|---|---|
-| 74a70c5 | 18,176; 1,680; 1,488 | 1,156; 889; 892 |
-| With the fixes | 1,400; 1,688; 1,544 | 885; 893; 878 |
+| | `quayline-local --seconds 30`: the worst member's p99, ms | `lose-a-third`: the worst second's p99, ms | Processor time of both, s |
+|---|---|---|---|
+| 74a70c5 | 2,368; 1,296; 1,264 | 2,032; 1,688; 1,608 | 1,385; 1,294; 1,230 |
+| e53d9d6 | 1,312; 1,272; 1,376 | 1,792; 1,672; 1,584 | 1,316; 1,275; 1,260 |
 
-No cost shows. The first run of 74a70c5 was the machine's first, and its miss was not traced.
+No cost shows. The first run of 74a70c5 was the machine's first. In an earlier comparison its first run missed too, with 18,176 ms, and neither miss was traced.
+The rates of the settler and the export were not measured again.
 
 ## Leads
 
@@ -41,21 +50,19 @@ All come from reading, or were seen once.
 | Part | Lead |
 |---|---|
 | Settler | A few members together, or restarts, may use up the day's work, since each pair gets half of what is left (`budget.rs`) |
-| | The search for rings skips tied nets (`groups.rs`) |
-| | One liar's `pruned` before a timeout counts as pruning everywhere (`history.rs`) |
-| | A member that keeps changing its appointment forces two agreed reads before each pass |
-| | A key without work left stays the payer (`authority.rs`) |
+| | A home that serves blocks late held a settler back by 8 s, though no wrong payment came of it |
 | | The outside check's ceiling does not fall when a loss is paid (`gains.py`) |
 | Validator | A `FORKED` note that retired keys have caused may stay, if the own checkpoint is pruned |
 | | A source of time that climbs 30 s every 3 s is followed |
-| | OP7 may also come of a healthy validator's hot backup |
-| | A second end of an epoch on a full disk makes a validator exit |
-| | Pruning stops while a snapshot waits for its certificate |
 | | Liars can name an honest validator's address, and use up its handshakes |
 | | Parked proposals in a leader's name cost 5 views in 110 kills, against none without them |
-| | With a `memory_mib` under 40, a reading client's group can be reset without being counted |
 | | `small_budget --churn` gave seven answers without a proof |
-| Clients | `obligations --limit` over 1,000, and the hints of `--due`, can mix heights |
-| | A pass that was signed during a glitch of over a day stays cached |
-| | A PIN's file that is given in place of another file has its first line quoted |
+| | After a second chain is given up, a liar may stop the chosen one by replaying a QC of the other. Release 0.4.0 ignores a `FORKED` note |
+| | A liar may confirm a clock that has booted slow, and then fall silent |
+| | On a full disk, a slow clock may make an original folder count as a copy (`Judge::fetching`) |
+| | `audit --backup` does not read the snapshots |
+| | `/v1/endings` answers `null`, and not `pruned`, for an ending in a gap |
+| | A restart forgets known damage, and may then delete a spare snapshot. Computing results again never falls back from a damaged one |
+| Clients | `NO_PROXY=host:port` is not matched. After `set-clock`, a client that signs before its first read gets `Expired` |
+| | A liar may feed `Client::fails` endless pages |
 | Lab | On real processes, `withholder` and `concealer` still serve history |
