@@ -14,4 +14,4 @@ The state could have stayed at the earlier height until the next block, which wo
 
 **Test.** `reads_go_on_when_a_stall_leaves_committed_blocks_without_a_certificate`, under both settings.
 
-**Cost.** Undo records live until the certificate: at most 64 blocks, and 8 MiB of work after the first. If more than that is uncertified when the stall begins, or a full snapshot has begun at an uncertified height, that validator still answers `behind`.
+**Cost.** Undo records live until the certificate: at most 64 blocks, and 8 MiB of work after the first. If more than that is uncertified when the stall begins, or a full snapshot has begun at an uncertified height, that validator still answers `behind`. So does one that has [started since](re17-read-from-before-the-start.md).

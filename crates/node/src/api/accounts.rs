@@ -61,7 +61,7 @@ async fn certified<T: Send + 'static>(
     read: impl Fn(&State) -> (T, usize) + Copy + Send + 'static,
 ) -> Result<(T, CheckpointProof), Problem> {
     let Caller { shared, address, .. } = caller;
-    shared.answering()?;
+    let min_height = shared.answering_from(min_height)?;
     let look = || shared.execution_queue.read(address, min_height, read);
     // If the chain stalls before that state is certified, another look is shown an earlier one.
     let after_a_stall = async {

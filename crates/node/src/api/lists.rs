@@ -47,7 +47,7 @@ pub(super) async fn read<T: Send + 'static>(
     look: impl Fn(&State) -> (T, usize) + Copy + Send + 'static,
     reply: impl FnOnce(T, Timestamp) -> Response,
 ) -> Reply {
-    shared.answering()?;
+    let min_height = shared.answering_from(min_height)?;
     let read = async {
         shared.certification.wait_for(|progress| progress.executed >= min_height).await;
         shared.execution_queue.read(address, min_height, look).await

@@ -9,6 +9,7 @@ use std::{
 };
 
 use tallyrun_consensus::{ExecuteOn, Message};
+use tallyrun_node::Hooks;
 use tallyrun_protocol::{
     AssetId, CertifiedAccount, CertifiedBlock, Motion,
     api::{Code, Fate},
@@ -25,6 +26,16 @@ use crate::{
     snapshots::{cash, restart},
 };
 
+fn switched(endorses: &Arc<AtomicBool>, votes: &Arc<AtomicBool>) -> Hooks {
+    let (endorses, votes) = (endorses.clone(), votes.clone());
+    let passes = move |message: &Message, _| match message {
+        Message::Endorsement(_) => endorses.load(Relaxed),
+        Message::Vote(_) => votes.load(Relaxed),
+        _ => true,
+    };
+    sieve(passes)
+}
+
 #[tokio::test]
 async fn reads_go_on_when_a_stall_leaves_committed_blocks_without_a_certificate() {
     let mut network = Network::lay_out(4);
@@ -33,13 +44,7 @@ async fn reads_go_on_when_a_stall_leaves_committed_blocks_without_a_certificate(
         let config = network.config(validator);
         config.consensus.execute_on = [ExecuteOn::Commit, ExecuteOn::Vote][validator % 2];
         config.history = only_deltas();
-        let (endorses, votes) = (endorses.clone(), votes.clone());
-        let passes = move |message: &Message, _| match message {
-            Message::Endorsement(_) => endorses.load(Relaxed),
-            Message::Vote(_) => votes.load(Relaxed),
-            _ => true,
-        };
-        network.start(validator, sieve(passes));
+        network.start(validator, switched(&endorses, &votes));
     }
     network.start_the_rest().await;
     pay_into_a_delta(&mut network, &[0, 1]).await;
@@ -74,6 +79,26 @@ async fn reads_go_on_when_a_stall_leaves_committed_blocks_without_a_certificate(
     network.stop(0);
     assert!(restart(&mut network, 0).await > height);
     assert_eq!(cash(&network, 0).await, OPENING_CASH - 12);
+}
+
+#[tokio::test]
+async fn no_stall_makes_a_validator_answer_from_before_its_start() {
+    let mut network = Network::lay_out(4);
+    let [endorses, votes] = [(); 2].map(|()| Arc::new(AtomicBool::new(true)));
+    (0..4).for_each(|validator| network.start(validator, switched(&endorses, &votes)));
+    network.start_the_rest().await;
+    network.settle(0, &network.payment(1, 100_000)).await;
+    endorses.store(false, Relaxed);
+    let status = network.until(0, |status| status.committed > status.certified + 5).await;
+    network.stop(0);
+    network.start(0, switched(&endorses, &votes));
+    let path = format!("/v1/accounts/{PAYER}");
+    let read =
+        async |ms| network.get::<CertifiedAccount>(0, &format!("{path}?timeout_ms={ms}")).await;
+    eventually(async || (read(10).await != Err(Code::CatchingUp)).then_some(())).await;
+    votes.store(false, Relaxed);
+    let height = read(4_000).await.map(|read| read.height());
+    assert_eq!(height, Err(Code::Behind), "{} had committed before its start", status.committed);
 }
 
 #[tokio::test]
