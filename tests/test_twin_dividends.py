@@ -125,6 +125,19 @@ def test_the_export_shows_a_named_dividend_to_another_machine(company):
     assert company.claims("checked") == company.claims("named")
 
 
+def test_the_export_shows_a_dividend_by_its_last_claim_alone(company):
+    desk = company.desk
+    other = t.Book(*desk.empty_accounts(5, 4), company.share, 1_000, t.CASH, 1, desk.date)
+    company.time = desk.send([other], VENUE)[0].proof.checkpoint.time
+    eventually(lambda: desk.client.account(0).proof.checkpoint.time > company.time)
+    desk.run(f"export --once --postgres {company.books}")
+    desk.run(f"{company.dividend(101, 'named')} --event Q1")
+    desk.run(f"submit named/claims-{4 if other.net > company.sale.net else 2}.csv")
+    desk.run(f"export --once --postgres {company.books}")
+    company.change_machines()
+    assert "has been sent with an" in desk.complaint(f"{company.dividend(101, 'twice')} --event q1")
+
+
 @pytest.mark.xfail(strict=True, raises=KnownIssue, reason="FI36")
 def test_two_unpaid_dividends_from_two_machines_share_no_claim(company):
     desk = company.desk

@@ -238,9 +238,9 @@ impl Distribution {
     }
 
     fn stems(&self, debts: &[Debt]) -> Stems {
-        let first = debts.iter().find(|debt| self.rate.of(debt.amount).is_ok_and(|it| it > 0));
-        let claim = first.map(|debt| self.plain_claim(debt.obligation)[..CLAIM_STEM].into());
-        Stems { payment: self.payment_stem(), claim }
+        let earning = debts.iter().filter(|debt| self.rate.of(debt.amount).is_ok_and(|it| it > 0));
+        let claims = earning.map(|debt| self.plain_claim(debt.obligation)[..CLAIM_STEM].into());
+        Stems { payment: self.payment_stem(), claims: claims.collect() }
     }
 
     /// Returns how many payments there are, and their sum.

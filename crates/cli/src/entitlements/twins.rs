@@ -28,8 +28,8 @@ pub(super) struct Dividend<'a> {
 pub(super) struct Stems {
     /// Without a name, it is all of each payment's.
     pub payment: String,
-    /// That of one claim, for a member's part that has no payment.
-    pub claim: Option<String>,
+    /// Any of them may have been sent first.
+    pub claims: Vec<String>,
 }
 
 /// What follows a stem.
@@ -39,6 +39,7 @@ pub(super) fn suffix(event: &str) -> String {
 
 #[derive(Deserialize)]
 struct Sent {
+    stem: String,
     reference: String,
 }
 
@@ -84,14 +85,16 @@ impl Dividend<'_> {
             }
         }
         let own = event.map(suffix);
-        for stem in [&self.stems.payment].into_iter().chain(&self.stems.claim) {
-            let query = format!(
-                "SELECT DISTINCT reference FROM transactions
-                 WHERE reference BETWEEN '{stem}' AND '{stem}~'
-                   AND outcome IN ('settled', 'pending', 'matched') ORDER BY 1"
-            );
-            let sent = export.rows::<Sent>(&query).await?;
-            let suffixes = sent.iter().filter_map(|sent| sent.reference.strip_prefix(stem));
+        let stems =
+            [std::slice::from_ref(&self.stems.payment), &self.stems.claims].concat().join(",");
+        let query = format!(
+            "SELECT stem, reference FROM unnest('{{{stems}}}'::text[]) AS stem, LATERAL (
+                 SELECT DISTINCT reference FROM transactions
+                 WHERE reference BETWEEN stem AND stem || '~'
+                   AND outcome IN ('settled', 'pending', 'matched')) AS sent ORDER BY 1, 2"
+        );
+        for sent in export.rows::<Sent>(&query).await?.chunk_by(|one, next| one.stem == next.stem) {
+            let suffixes = sent.iter().filter_map(|sent| sent.reference.strip_prefix(&sent.stem));
             let suffixes = Vec::from_iter(suffixes.map(|it| it.starts_with('-').then_some(it)));
             // Whoever sent it under this very name has said that it is another.
             if let Some(other) = suffixes.first().filter(|_| !suffixes.contains(&own.as_deref())) {
