@@ -78,3 +78,12 @@ def test_a_cut_file_and_the_whole_one_pay_no_row_twice(desk, payroll, first, sec
     desk.run(payroll.write("first.csv", first))
     assert "first.csv" in desk.complaint(payroll.write("second.csv", second))
     assert payroll.paid() == 100 * sum(first)
+
+
+def test_a_file_that_is_moved_with_its_journal_before_it_has_signed_is_no_copy(desk, payroll):
+    desk.key(1)
+    desk.run(f"{payroll.write('new/day.csv')} --reader 1.key --key absent.key", [1])
+    moved = (payroll.folder / "new").rename(payroll.folder / "retry")
+    desk.run(f"submit {moved}/day.csv --status", [6])
+    desk.run(f"submit {moved}/day.csv")
+    assert payroll.paid() == 6_00

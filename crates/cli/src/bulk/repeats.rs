@@ -6,6 +6,7 @@
 
 use std::{
     fmt, fs,
+    os::unix::fs::MetadataExt,
     path::{Path, absolute},
 };
 
@@ -64,6 +65,20 @@ impl Beginning {
             }
         }
         Ok(())
+    }
+
+    /// For a journal that has signed nothing. One that has passed is known again wherever it is moved within its file
+    /// system. Its content would not do, since the journal of a copy that was refused has the same.
+    pub(super) fn admit(&self, journal: &Path, is_another: bool, session: &Session) -> Result<()> {
+        if self.rows.is_empty() {
+            return Ok(());
+        }
+        let file = fs::metadata(journal)?;
+        let identity = format!("{:?}", (file.dev(), file.ino(), file.created().ok()));
+        let name =
+            format!("{}.admitted", Digest::of("bulk-journal", &(identity, self.rows.clone())));
+        self.remember(is_another || session.memory.given(&name)?.is_some(), session)?;
+        session.memory.first(&name, &self.path).map(drop)
     }
 
     /// Once the file has a journal, since a run that was killed before that would find itself. Of two copies that
