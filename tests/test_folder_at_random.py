@@ -79,6 +79,8 @@ class Day:
         """Since the last run that finished."""
         self.newcomers = []
         """The instructions that came last, if one run is known to have seen them all first."""
+        self.unrivalled = set()
+        """Those with a `CmonId`, if all that have come since without a link have one too."""
         self.counts = collections.Counter()
 
     def require(self, number, holds, *details):
@@ -94,6 +96,8 @@ class Day:
         reference = reference or f"T{self.trades.index(trade)}-{len(trade.messages)}"
         message = Message(reference, cash or 1_000 * trade.number + len(trade.messages))
         message.is_readable = isin == APPLE
+        if not (trade.common_id or link or any(it.reference == reference for it in trade.messages)):
+            self.unrivalled.clear()
         trade.messages.append(message)
         day = time.strftime("%F", time.gmtime(self.start + 86_400 * (1 + trade.number)))
         options = {"day": day, "common_id": trade.common_id, "file": self.new_name(message)}
@@ -231,6 +235,7 @@ class Day:
             self.act()
         if new := self.instructions() - known:
             self.newcomers = new if self.has_finished else []
+            self.unrivalled |= {it for it in new if self.trade_of(it.reference).common_id}
         return self.chance.choice(["", "", "--again"])
 
     def step(self, fault):
@@ -342,7 +347,8 @@ class Day:
                     self.require(5, it.reference not in pending and not is_unmarked, it)
             newest = trade.messages[-1]
             is_new = not (newest.is_seen or self.was_killed)
-            is_retried = "--uncorrected" in options or (options and newest in self.newcomers)
+            is_beyond_doubt = newest in self.newcomers or newest in self.unrivalled
+            is_retried = "--uncorrected" in options or (options and is_beyond_doubt)
             is_due = newest.is_readable and (is_new or is_retried)
             # A cancelled one may have used up the common id, even if no run has reported it.
             is_alone = all(
@@ -373,6 +379,19 @@ def test_a_folder_that_is_worked_at_random_signs_only_what_is_meant(desk):  # no
         one.require(3, one.live_terms() == other.live_terms(), *other.story)
     counts = sum((day.counts for day in days), collections.Counter())
     assert sorted(counts) == [1, 2, 3, 4, 5, 6, 7]
+
+
+def test_plain_again_sends_older_retries_whose_common_ids_differ(desk):  # noqa: F811
+    """Few seeds come to this case of property 7."""
+    day = Day(offices(desk, 1, 2), FIRST_SEED, 0)
+    freeze(day.seller)
+    for number in 1, 2, 3:
+        day.trades.append(Trade(number, f"C{number}"))
+        day.instruct(day.trades[-1])
+        assert day.finish() == 3
+    freeze(day.seller, False)
+    assert day.finish("--again") == 0
+    eventually(lambda: len(day.pending()) == 3)
 
 
 def test_a_random_journal_of_the_last_release_sends_nothing(old_release, desk):  # noqa: F811
