@@ -55,17 +55,17 @@ impl Halves {
         }
     }
 
-    /// Those that begin with one of these rows.
+    /// Those that begin with one of these rows, each with the row that completes it, which must not go alone.
     pub(super) fn among(&self, is_due: &[bool]) -> impl Iterator<Item = Broken> {
-        self.all.iter().filter(|half| is_due[half.rows.start]).map(Half::broken)
+        self.all.iter().filter(|half| is_due[half.rows.start]).map(|half| half.broken(is_due))
     }
 
     /// The rows that must be linked to the next before those that are due are signed, or else a group that no such
     /// link makes whole.
     pub(super) fn links(&self, is_due: &[bool]) -> Result<BTreeSet<usize>, Broken> {
-        let link = |half: &Half| match half.next_row_completes && is_due[half.rows.end] {
+        let link = |half: &Half| match half.takes_next_row(is_due) {
             true => Ok(half.rows.end - 1),
-            false => Err(half.broken()),
+            false => Err(half.broken(is_due)),
         };
         self.all.iter().filter(|half| is_due[half.rows.start]).map(link).collect()
     }
@@ -79,9 +79,14 @@ impl Group {
 }
 
 impl Half {
-    fn broken(&self) -> Broken {
+    fn takes_next_row(&self, is_due: &[bool]) -> bool {
+        self.next_row_completes && is_due[self.rows.end]
+    }
+
+    fn broken(&self, is_due: &[bool]) -> Broken {
         let Self { rows, flaw, .. } = self;
+        let rows = rows.start..rows.end + usize::from(self.takes_next_row(is_due));
         let error = anyhow!("rows {} to {}: {flaw}", rows.start + 1, rows.end);
-        Broken { group: rows.clone(), error }
+        Broken { group: rows, error }
     }
 }
