@@ -1,6 +1,7 @@
 """No correction becomes a second trade, and no rejection is of something that the ledger has."""
 
 import itertools
+import re
 
 import pytest
 
@@ -9,6 +10,7 @@ from desk import ISSUER, open_desk
 from devnet import eventually
 from folders import freeze, marks, match, offices, pending, rejected, sell
 from iso import APPLE, BAYER, TODAY
+from test_clearing_settler import edit_the_addresses, relay_before
 
 MEMBERS = itertools.count(1)
 
@@ -155,3 +157,70 @@ def test_a_refused_correction_stays_refused_after_the_journal_is_lost(pair):
     seller.cancel("A", "DELI")
     seller.send("--again", 3)
     assert pending(seller) == ["B", "twin"]
+
+
+def test_a_stopped_trade_that_the_counterparty_has_ended_can_be_corrected(pair):
+    seller, sale = pair[0], Sale(*pair)
+    sale.do("stop")
+    sale.do("grant")
+    sell(*pair, "B", cash=89, link="A")
+    sale.do("ask")
+    assert pending(seller) == ["B"]
+
+
+@pytest.mark.parametrize("is_archived", [False, True])
+def test_a_trade_that_a_new_journal_has_called_a_duplicate_is_not_doubled(pair, is_archived):
+    seller, sale = pair[0], Sale(*pair)
+    (seller.inbox / ".journal").unlink()
+    assert seller.send(status=3) == {"A": "duplicate_instruction"}
+    if is_archived:
+        (seller.inbox / "A.xml").unlink()
+    sell(*pair, "B", cash=89, link="A")
+    assert seller.send(status=3)["B"] == "refused"
+    sale.do("ask")
+    assert (pending(seller), list(marks(seller).values())) == ([], [t.Mark.WAIVED])
+    sale.do("grant")
+    seller.send("--again", 0 if is_archived else 3)
+    assert pending(seller) == ["B"]
+
+
+def test_a_new_journal_goes_on_looking_after_it_has_repeated_some_trades(pair):
+    seller, _ = pair
+    sell(*pair, "first", 1)
+    sell(*pair, "A")
+    seller.send()
+    for name in ".journal", "A.xml":
+        (seller.inbox / name).unlink()
+    seller.send(status=3)
+    sell(*pair, "A")
+    sell(*pair, "B", cash=89, link="A")
+    seller.send(status=3)
+    assert pending(seller) == ["A", "first"]
+
+
+def test_identical_trades_on_two_accounts_are_not_cancelled_crosswise(pair):
+    seller, buyer = pair
+    sell(*pair, "first")
+    [seller.account] = seller.desk.empty_accounts(seller.member)
+    sell(*pair, "second")
+    seller.send()
+    eventually(lambda: len(pending(seller)) == 2)
+    ids = {it.reference: match(it, buyer) for it in seller.desk.client.pending_sides(seller.member)}
+    seller.desk.run(f"waive {ids['second'].hex()} --member {buyer.member}")
+    seller.cancel("first", "DELI")
+    assert 'the identical trade "second"' in seller.desk.complaint(seller.sending, 3)
+
+
+def test_one_validator_cannot_hide_a_match_from_a_new_journal(desk, pair):
+    def lie(_, truth):
+        return re.sub(rb'"notices":\d+', b'"notices":0', truth)
+
+    seller = Sale(*pair).seller
+    sell(*pair, "B", cash=89, link="A")
+    (seller.inbox / ".journal").unlink()
+    with relay_before(desk, 0, lie):
+        try:
+            results = seller.send("--validator 0", 3)
+        finally:
+            edit_the_addresses(desk, lambda listed: listed[0].update(api=desk.network.urls[0]))
+    assert results == {"A": "duplicate_instruction", "B": "refused"}

@@ -93,6 +93,21 @@ def test_a_finished_folder_sends_nothing_and_its_doubles_can_each_be_cancelled(o
     assert list(marks(seller).values()) == [t.Mark.WAIVED]
 
 
+def test_an_old_link_is_remembered_once_its_file_is_archived(old_release, desk):
+    seller, _ = pair = offices(desk, 1, 2)
+    with old_release():
+        sell(*pair, "A")
+        seller.send()
+        seller.cancel("A", "DELI")
+        sell(*pair, "B", cash=89, link="A")
+        seller.send()
+    seller.send()
+    for file in seller.inbox.glob("*.xml"):
+        file.unlink()
+    sell(*pair, "C", cash=88, link="A")
+    assert 'would not replace "B"' in desk.complaint(seller.sending, 3)
+
+
 def test_a_run_that_took_several_lines_does_not_correct_itself(old_release, desk):
     seller, _ = pair = offices(desk, 1, 2)
     for number in range(10_000):
@@ -199,5 +214,9 @@ def test_a_begun_file_pays_for_no_delivery_that_stays_pending(desk, other_side):
     begun = {"begun": {"network": network, "file": file}}
     (desk.network.folder / "half.csv.journal").write_text(json.dumps(begun) + "\n")
     desk.fund({(payer, t.CASH): 1_00})
-    desk.run("submit half.csv", [{"matches": 0, "differs": 3}.get(other_side, 6)])
+    status = {"matches": 0, "differs": 3}.get(other_side, 6)
+    desk.run("submit half.csv", [status])
     assert desk.holdings(payer) == ({122: 3} if other_side == "matches" else {t.CASH: 1_00})
+    before = signed(desk.network.folder / "half.csv.journal")
+    desk.run("submit half.csv --again", [status])
+    assert signed(desk.network.folder / "half.csv.journal") == before

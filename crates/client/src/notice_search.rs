@@ -7,9 +7,9 @@ use tallyrun_protocol::{
     api::{Code, PartyStatus, Problem},
 };
 
-use crate::{Client, Failure, ReadError, locks::Mutex, read::OPEN_PAGES};
+use crate::{AgreementError, Client, Failure, ReadError, locks::Mutex, read::OPEN_PAGES};
 
-/// Some of a member's notices, up to its newest. That there is no newer one is a validator's word.
+/// Some of a member's notices, up to its newest.
 pub struct NoticeSpan {
     pub numbers: Range<u64>,
     /// False if the notice before them has been pruned, so that it may belong to them too.
@@ -18,7 +18,7 @@ pub struct NoticeSpan {
 
 impl Client {
     /// The notices from the first block on that `is_reached` holds for. It searches back from the newest, since
-    /// validators may have pruned the oldest. `within` is for each read.
+    /// validators may have pruned the oldest. That there is no newer one is a validator's word. `within` is for each read.
     pub async fn notices_since(
         &self,
         member: PartyId,
@@ -27,6 +27,48 @@ impl Client {
     ) -> Result<NoticeSpan, ReadError> {
         let parties = self.list::<Vec<PartyStatus>>("/v1/parties", within).await?.list;
         let count = parties.get(member.0 as usize).map_or(0, |party| party.notices);
+        self.search_notices(member, count, is_reached, within).await
+    }
+
+    /// The same, and f+1 validators agree that there was no newer one at [`Self::min_height`].
+    pub async fn agreed_notices_since(
+        &self,
+        member: PartyId,
+        is_reached: impl Fn(&Checkpoint) -> bool,
+        within: Duration,
+    ) -> Result<NoticeSpan, AgreementError> {
+        let count = self.agreed_notice_count(member, within).await?;
+        Ok(self.search_notices(member, count, is_reached, within).await?)
+    }
+
+    /// No two validators may state the same count for a busy member. So they agree on bounds, from the highest bit down.
+    async fn agreed_notice_count(
+        &self,
+        member: PartyId,
+        within: Duration,
+    ) -> Result<u64, AgreementError> {
+        let (mut count, mut open_bits) = (0, u64::BITS);
+        while open_bits > 0 {
+            let bounds = |parties: Vec<PartyStatus>| {
+                let stated = parties.get(member.0 as usize).map_or(0, |party| party.notices);
+                Vec::from_iter((0..open_bits).map(|bit| (bit, stated >= count + (1 << bit))))
+            };
+            let agreed = self.agreed_list("/v1/parties", bounds, within).await?;
+            let reached =
+                agreed.into_iter().filter_map(|(bit, is_reached)| is_reached.then_some(bit));
+            let Some(bit) = reached.max() else { break };
+            (count, open_bits) = (count + (1 << bit), bit);
+        }
+        Ok(count)
+    }
+
+    async fn search_notices(
+        &self,
+        member: PartyId,
+        count: u64,
+        is_reached: impl Fn(&Checkpoint) -> bool,
+        within: Duration,
+    ) -> Result<NoticeSpan, ReadError> {
         let mut candidates = 0..count;
         let mut step = 1;
         let mut is_whole = true;

@@ -33,6 +33,11 @@ pub fn derived(side: &DatedInstruction, trade_date: Timestamp, nth: u64) -> Opti
     TradeId::dated(&hash[..DERIVED_LENGTH], trade_date + ARRIVAL_MS)
 }
 
+/// The trade date that it was made from.
+pub fn day(trade: &TradeId) -> Option<Timestamp> {
+    trade.date()?.0.checked_sub(ARRIVAL_MS).map(Timestamp)
+}
+
 pub fn is_of_day(trade: &TradeId, trade_date: Timestamp) -> bool {
     trade.date() == Some(trade_date + ARRIVAL_MS)
 }

@@ -132,6 +132,10 @@ async fn take_and_send(
         journal.record(Event::Gone(gone))?;
     }
     inbox::recall(arrivals, &journal.messages);
+    let links = inbox::unrecorded_links(arrivals, &journal.messages);
+    if !links.is_empty() {
+        journal.record(Event::Linked(links))?;
+    }
 
     let (run, session) = (Run(journal.messages.len()), payer.session);
     let history = History::of(journal);
@@ -163,11 +167,9 @@ async fn take_and_send(
     };
 
     let due = undecided(run, &places, &terms, arrivals);
-    if instructor.would_hold_back_blindly(&due, arrivals, &history) {
-        let repeats = lost::repeats(&due, run, session).await?;
-        if let Some(stop) = send(repeats, arrivals, journal, payer).await? {
-            return Ok(Some(stop));
-        }
+    let repeats = lost::repeats(&instructor, &due, arrivals, &history).await?;
+    if let Some(stop) = send(repeats, arrivals, journal, payer).await? {
+        return Ok(Some(stop));
     }
     let messages = instructions(IfBlocked::Wait, arrivals, journal).await?;
     if args.again {

@@ -20,7 +20,8 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tallyrun_protocol::{
-    CertifiedResult, CheckpointProof, Digest, Envelope, Epoch, Epochs, ExpiryStatement, Timestamp,
+    CertifiedResult, CheckpointProof, Digest, Envelope, Epoch, Epochs, ExpiryStatement, Reference,
+    Timestamp,
 };
 
 use super::folder::Message;
@@ -73,6 +74,7 @@ pub(crate) fn may_have_paid(file: &Path) -> bool {
                 | Event::Failed(_)
                 | Event::Taken(_)
                 | Event::Gone(_)
+                | Event::Linked(_)
                 | Event::Dropped)
         )
     })
@@ -107,6 +109,8 @@ pub(crate) enum Event {
     Dropped,
     /// Nor these. The files of the requests to cancel at these places were no longer in the folder.
     Gone(Vec<usize>),
+    /// Nor these. The messages at these places have links, which release 0.4.0 did not record.
+    Linked(Vec<(usize, Vec<Reference>)>),
     Signed(#[serde(with = "hex")] Vec<u8>),
     Certified(Box<CertifiedResult>),
     Expired(Vec<ExpiryStatement>),
@@ -302,6 +306,7 @@ impl Journal {
                 Message::append(&mut self.messages, messages, just_taken);
             }
             Event::Gone(places) => Message::note_gone(&mut self.messages, &places)?,
+            Event::Linked(links) => Message::note_links(&mut self.messages, links)?,
             Event::Dropped => {
                 let (kept, count) = (self.certified_rows(), self.gap.take().unwrap_or(usize::MAX));
                 Message::drop_rows(&mut self.messages, kept, count);

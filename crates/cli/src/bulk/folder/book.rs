@@ -33,6 +33,8 @@ pub(super) struct Book {
     given_up: HashMap<Reference, usize>,
     /// Those of them that the request itself has ended, with nothing delivered.
     ended: HashSet<Reference>,
+    /// The `TxId`s for which a request has found nothing to cancel.
+    missed: HashSet<Reference>,
 }
 
 #[derive(Clone, Copy)]
@@ -70,6 +72,14 @@ impl Book {
                         book.ended.insert(reference);
                     }
                 }
+                (Some(Subject::Cancellation(reference)), _)
+                    if matches!(
+                        history.outcome(nth),
+                        Some(Outcome::UnknownInstruction | Outcome::UnknownObligation)
+                    ) =>
+                {
+                    book.missed.insert(reference);
+                }
                 _ => {}
             }
         }
@@ -102,6 +112,11 @@ impl Book {
 
     pub(super) fn given_up(&self, reference: Reference) -> Option<usize> {
         self.given_up.get(&reference).copied()
+    }
+
+    /// Whether a request for it was accepted, or came too late.
+    pub(super) fn is_asked_for(&self, reference: Reference) -> bool {
+        self.given_up.contains_key(&reference) || self.missed.contains(&reference)
     }
 
     /// Its slot, if it was accepted, and has been neither replaced nor wholly cancelled by a request.

@@ -95,9 +95,9 @@ pub(super) async fn decide(
             continue;
         }
         let age = arrival.latest.map_or(run, |nth| history.age(nth));
-        let may_be_old = book
-            .latest(reference)
-            .is_some_and(|sent| history.messages[sent.nth].was_live && age <= sent.run);
+        let may_be_old = book.latest(reference).is_some_and(|sent| {
+            history.messages[sent.nth].was_live && age <= history.age(sent.nth)
+        });
         let decision = match (target, sent_now.get(&reference).copied().or(earlier)) {
             (Err(reason), _) => Decision::Refused(reason),
             (Ok(_), Some(nth)) => Decision::Repeats(nth),

@@ -75,6 +75,13 @@ impl Message {
         Ok(())
     }
 
+    pub(crate) fn note_links(all: &mut [Self], links: Vec<(usize, Vec<Reference>)>) -> Result<()> {
+        for (nth, links) in links {
+            all.get_mut(nth).context("the journal names a message that it lacks")?.links = links;
+        }
+        Ok(())
+    }
+
     /// The same for all decisions on one message.
     pub(super) fn identity(&self) -> (&str, Digest, Option<Run>) {
         (&self.file, self.content, self.gone_by)

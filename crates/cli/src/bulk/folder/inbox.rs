@@ -92,6 +92,18 @@ pub(super) fn newly_gone(arrivals: &[Arrival], taken: &[Message]) -> Vec<usize> 
     (0..taken.len()).filter(|&nth| has_gone(&taken[nth])).collect()
 }
 
+/// The links of the files that release 0.4.0 has taken, by the places of their messages.
+pub(super) fn unrecorded_links(
+    arrivals: &[Arrival],
+    taken: &[Message],
+) -> Vec<(usize, Vec<Reference>)> {
+    let known = arrivals.iter().filter_map(|arrival| Some((arrival.latest?, arrival.links())));
+    known
+        .filter(|&(nth, links)| taken[nth].links != links)
+        .map(|(nth, links)| (nth, links.into()))
+        .collect()
+}
+
 /// In the order of their names.
 pub(super) fn read(folder: &Path) -> Result<Vec<Arrival>> {
     let names = names(folder).with_context(|| format!("cannot read {}", folder.display()))?;

@@ -54,20 +54,12 @@ struct Candidate<'a> {
 }
 
 impl Instructor<'_> {
-    /// Whether one of these would be held back, by a journal that cannot know if it was sent before.
-    pub(super) fn would_hold_back_blindly(
-        &self,
-        due: &[Due<'_>],
-        arrivals: &[Arrival],
-        history: &History<'_>,
-    ) -> bool {
-        if history.messages.iter().any(|message| message.entry().is_some()) {
-            return false;
-        }
-        let (book, intents) = (Book::default(), Intents::of(history, arrivals, due, self.run));
-        let all = Candidate::all(due, &intents, &book);
-        all.iter().any(|it| self.unless_newest(it, &intents, &book).is_some())
-            || !ties(&all, &book).is_empty()
+    /// Whether one of these would be refused for the sake of another message.
+    pub(super) fn would_hold_back(&self, due: &[Due<'_>], intents: &Intents, book: &Book) -> bool {
+        let mut all = Candidate::all(due, intents, book);
+        all.retain(|it| it.on_the_ledger(book).is_none());
+        all.iter().any(|it| self.unless_newest(it, intents, book).is_some())
+            || !ties(&all, book).is_empty()
     }
 
     /// A message for each that is due, but for those that wait.

@@ -88,7 +88,6 @@ impl<'a> Intents<'a> {
         for arrival in arrivals {
             let file = &*arrival.file;
             match (arrival.subject(), &arrival.request) {
-                // Also of those that are not due, since the journals of release 0.4.0 have no links.
                 (Some(Subject::Instruction(reference)), _) => {
                     intents.link(reference, arrival.links(), file);
                 }

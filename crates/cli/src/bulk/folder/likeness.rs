@@ -43,6 +43,13 @@ impl Particulars {
         self.common_id.is_some()
     }
 
+    /// The same for all trades that are numbered together: a derived id has neither the account nor `whole`.
+    pub(super) fn numbered(mut self) -> Self {
+        let [account, .., whole] = &mut self.numbers;
+        (*account, *whole) = (0, 0);
+        self
+    }
+
     /// The term after the numbers is the `CmonId`.
     fn without(mut self, terms: &[usize]) -> Self {
         for &term in terms {

@@ -24,11 +24,11 @@ pub(super) async fn mistaken(
             && !sent.terms.has_common_id()
             && owed.sides().iter().all(|side| side.mark == Mark::None)
         {
-            waiting.entry(sent.terms).or_default().push(reference);
+            waiting.entry(sent.terms.numbered()).or_default().push(reference);
         }
     }
     let twins = Vec::from_iter(book.all().filter(|&(reference, sent)| {
-        waiting.contains_key(&sent.terms)
+        waiting.contains_key(&sent.terms.numbered())
             && !asked.contains(&reference)
             && book.live(reference).is_some()
     }));
@@ -43,7 +43,7 @@ pub(super) async fn mistaken(
                 "the counterparty has asked to cancel the identical trade {twin:?}, and both would settle; \
                  name that one in place of this, or as well"
             ));
-            let references = waiting.remove(&sent.terms).into_iter().flatten();
+            let references = waiting.remove(&sent.terms.numbered()).into_iter().flatten();
             refusals.extend(references.map(|reference| (reference, reason.clone())));
         }
     }

@@ -26,13 +26,13 @@ pub(super) enum Standing {
     Unknown,
 }
 
-/// For those of these `TxId`s for which the ledger has accepted a request.
+/// For those of these `TxId`s that the member has asked the ledger to cancel.
 pub(super) async fn standings(
     references: impl Iterator<Item = Reference>,
     book: &Book,
     session: &Session,
 ) -> Result<HashMap<Reference, Standing>> {
-    let asked = references.filter(|&reference| book.given_up(reference).is_some());
+    let asked = references.filter(|&reference| book.is_asked_for(reference));
     let asked =
         Vec::from_iter(asked.filter_map(|it| Some((it, book.latest(it)?.side.instruction))));
     let ids = asked.iter().map(|(_, side)| premises::obligation_of(side)).collect();
