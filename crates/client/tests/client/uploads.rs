@@ -10,7 +10,7 @@ use std::{
 
 use tallyrun_client::{
     Verdict,
-    policy::{Delivery, Roster, TICK_MS, Terms},
+    policy::{Delivery, Reply, Role, Roster, TICK_MS, Terms},
 };
 use tallyrun_protocol::{AccountId, Entry, PartyId, Transaction, development};
 use tokio::{
@@ -91,4 +91,21 @@ fn no_further_copy_shares_the_line_with_an_envelope_that_is_still_leaving() {
 #[test]
 fn a_lead_that_takes_its_time_over_a_small_envelope_keeps_it_from_nobody() {
     assert!(copies_during_an_upload(500) >= 10);
+}
+
+#[test]
+fn standbys_that_fail_are_replaced_while_the_lead_takes_its_upload() {
+    let roster = &mut Roster::new(0, [20; 10]);
+    let terms =
+        Terms { bytes: 150_000, max_faulty: 3, expires: 60_000, gives_up: u64::MAX, lot: 0 };
+    let mut delivery = Delivery::new(terms, roster, 0);
+    let first = delivery.poll(roster, 0);
+    for standby in first.into_iter().filter(|it| it.role == Role::Standby).take(2) {
+        delivery.replied(roster, standby, Reply::Failed, 0);
+    }
+    let mut copies_at = |now| {
+        roster.uploading(0, now, now);
+        delivery.poll(roster, now).len()
+    };
+    assert_eq!([copies_at(2_000), copies_at(4_000)], [2, 0]);
 }
