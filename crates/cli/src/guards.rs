@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use futures::future::join_all;
 use tallyrun_node::genesis_file::development_keys;
 use tallyrun_protocol::{
     AccountId, Decision, Motion, PublicKey, Reconfiguration, Timestamp, Transaction, ValidatorId,
@@ -73,12 +74,27 @@ async fn check_all_but_the_clock(
 
 /// A governor who forgets `--motion` would open a second motion, and neither would pass.
 async fn refuse_a_twin(decision: &Decision, session: &Session) -> Result<()> {
-    let listed = session.client.list("/v1/motions", session.timeout.min(PATIENCE)).await;
-    let open: Vec<Motion> = listed.map(|listed| listed.list).unwrap_or_default();
-    if let Some(Motion { id, .. }) = open.iter().find(|motion| motion.decision == *decision) {
+    let lists = lists_of_motions(session, session.timeout.min(PATIENCE)).await;
+    if lists.is_empty() {
+        output::note("no validator lists the motions, so one may already propose this");
+    }
+    let twins = lists.iter().filter_map(|open| open.iter().find(|it| it.decision == *decision));
+    if let Some(Motion { id, .. }) = Vec::from_iter(twins).get(lists.len() / 2) {
         bail!("motion {id} already proposes this; to approve it, add `--motion {id}`");
     }
     Ok(())
+}
+
+/// A fresh list, or else each validator's, of which most are believed. In a stall none is fresh, and yet an
+/// envelope can wait for its end.
+async fn lists_of_motions(session: &Session, within: Duration) -> Vec<Vec<Motion>> {
+    const PATH: &str = "/v1/motions";
+    if let Ok(fresh) = session.client.list(PATH, within).await {
+        return vec![fresh.list];
+    }
+    let ask = |validator| session.client.unverified(validator, PATH, within);
+    let answers = join_all((0..session.network.validators.len()).map(ask)).await;
+    answers.iter().flatten().filter_map(|body| serde_json::from_slice(body).ok()).collect()
 }
 
 /// A validator that cannot read the key which its seat is given drops out.
