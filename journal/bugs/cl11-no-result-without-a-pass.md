@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** Nothing was sent after the expiry, and the inquiry is a read. `submit` also left out the inquiry's last failure.
 
-**Fix.** Where an inquiry is `forbidden`, `submit` posts the envelope, which brings its result or a statement of expiry. `lookup` still sends nothing. Both name the last failure.
+**Fix.** Where an inquiry is `forbidden`, `submit` posts the envelope, which brings its result, but [no statement of expiry](cl32-no-expiry-without-a-pass.md). `lookup` still sends nothing. Both name the last failure.
 
 **Where else.** It was in the Rust client, and so in Python, Java and the command line too.
 

@@ -195,9 +195,16 @@ async fn hear(
             client.ask_fate(validator, question, heard, inquiry.id, Some(outline.expiry))
         };
         let fate = match (ask(Question::Get(&path), heard).await, &inquiry.submitted) {
-            // Where reads are closed, one who sends the envelope is still told its fate.
-            (Err(Failure::Refused(Problem { code: Code::Forbidden, .. })), Some(envelope)) => {
-                ask(Question::Submit(envelope), None).await
+            // Where reads are closed, one who sends the envelope is still told its result.
+            (
+                Err(closed @ Failure::Refused(Problem { code: Code::Forbidden, .. })),
+                Some(envelope),
+            ) => {
+                match ask(Question::Submit(envelope), None).await {
+                    // Only a read brings a statement of expiry, so the want of a pass is the reason.
+                    Err(Failure::Refused(Problem { code: Code::Expired, .. })) => Err(closed),
+                    fate => fate,
+                }
             }
             (fate, _) => fate,
         };
