@@ -15,4 +15,4 @@ One thread for the files alone would not do: a slow signer would still get a thr
 
 **Test.** `anOutboxTakesNoThreadForEachPaymentOfABurst`.
 
-**Cost.** An outbox has at most 32 signatures under way.
+**Cost.** An outbox has at most 32 signatures under way [for each list of keys](cl31-a-hung-signer-stops-an-outbox.md).

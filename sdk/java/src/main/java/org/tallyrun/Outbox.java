@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -39,7 +41,11 @@ public final class Outbox implements AutoCloseable {
   /** Each envelope that is being signed takes a thread here, and another for its signer. */
   private static final int SIGNED_AT_ONCE = 32;
 
+  /** After so long a signature leaves its thread here to envelopes under other keys. */
+  private static final long SLOW_SIGNATURE_MS = 500;
+
   private final Executor signing = Bridge.atMost(SIGNED_AT_ONCE, "tallyrun-outbox-signing");
+  private final Turns<List<PublicKey>> turns = new Turns<>(SIGNED_AT_ONCE, signing);
 
   /** For the other steps that wait for the disk. No code of the caller's runs on it. */
   private final Executor files = Bridge.atMost(1, "tallyrun-outbox-files");
@@ -180,15 +186,25 @@ public final class Outbox implements AutoCloseable {
   }
 
   private CompletableFuture<Verdict> signAndSend(Job job) {
-    return CompletableFuture.supplyAsync(() -> signAndSave(job), signing)
+    return CompletableFuture.supplyAsync(
+            () -> Arrays.stream(job.signers).map(Signer::publicKey).toList(), signing)
+        .thenCompose(keys -> turns.run(keys, () -> signAndSave(job)))
         .thenCompose(client::submit);
   }
 
-  private Envelope signAndSave(Job job) {
+  private CompletableFuture<Envelope> signAndSave(Job job) {
     requireOpen();
-    Envelope envelope = client.sign(job.entries, job.signers).join();
-    save(job.file, remembered(envelope));
-    return envelope;
+    CompletableFuture<Envelope> signed = client.sign(job.entries, job.signers);
+    signed
+        .handle((envelope, failure) -> null)
+        .completeOnTimeout(null, SLOW_SIGNATURE_MS, MILLISECONDS)
+        .join();
+    // A late one is saved by the thread that brings it, or it would age behind those yet unsigned.
+    return signed.thenApply(
+        envelope -> {
+          save(job.file, remembered(envelope));
+          return envelope;
+        });
   }
 
   /** Afterwards the file holds the whole of this envelope; after a failure, nothing has left. */

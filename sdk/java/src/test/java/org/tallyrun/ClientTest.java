@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -293,6 +294,39 @@ class ClientTest {
     long started = threads.getTotalStartedThreadCount() - before;
     assertTrue(started < 200, started + " threads were started");
     assertEquals(300, paidOutOf(client, 172));
+  }
+
+  @Test
+  void aSignerThatHangsHoldsUpNoOtherKeyOfAnOutbox(@TempDir Path folder) throws Exception {
+    var mended = new CountDownLatch(1);
+    var asked = new CountDownLatch(32);
+    Signer hung =
+        new Signer() {
+          @Override
+          public PublicKey publicKey() {
+            return key(83).publicKey();
+          }
+
+          @Override
+          public byte[] sign(byte[] message) throws Exception {
+            asked.countDown();
+            mended.await();
+            return key(83).sign(message);
+          }
+        };
+    try (Outbox outbox = Outbox.open(folder, client)) {
+      var calls =
+          LongStream.range(0, 40)
+              .mapToObj(n -> outbox.send("P" + n, payment(183, 1), hung))
+              .toList();
+      assertTimeoutPreemptively(PATIENCE, () -> asked.await());
+      assertInstanceOf(Verdict.Certified.class, outbox.send("Q", payment(184, 1), key(84)).join());
+      mended.countDown();
+      calls.forEach(call -> assertInstanceOf(Verdict.Certified.class, call.join()));
+    } finally {
+      mended.countDown();
+    }
+    assertEquals(40, paidOutOf(client, 183));
   }
 
   @Test
