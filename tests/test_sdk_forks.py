@@ -57,6 +57,16 @@ with t.Pkcs11Signer(sys.argv[1]) as kept:
     kept.sign(bytes(32))
 """
 
+INHERITED_SIGNER = """
+with t.Pkcs11Signer(sys.argv[1]) as signer:
+    signature = signer.sign(bytes(32))
+    def work():
+        with signer:
+            assert signer.sign(bytes(32)) == signature
+    in_workers(2, work)
+    work()
+"""
+
 
 def run(program: str, argument: object) -> None:
     command = [sys.executable, "-c", PRELUDE + program, str(argument)]
@@ -85,11 +95,12 @@ def test_a_worker_can_use_an_unused_blocking_client_and_is_refused_a_used_one(ne
     run(BLOCKING_CLIENTS, network.folder)
 
 
-def test_a_worker_opens_a_token_that_its_parent_has_opened(tmp_path, monkeypatch):
+@pytest.mark.parametrize("program", [SIGNERS, INHERITED_SIGNER], ids=["own", "inherited"])
+def test_a_worker_opens_a_token_that_its_parent_has_opened(tmp_path, monkeypatch, program):
     uri = hsm.Token(tmp_path, monkeypatch).new_key("desk")
     with open(tmp_path / "softhsm.conf", "a") as settings:
         settings.write("library.reset_on_fork = true\n")
-    run(SIGNERS, uri)
+    run(program, uri)
 
 
 @pytest.mark.anyio

@@ -1,10 +1,13 @@
 """A party's key that stays in a hardware security module."""
 
 import json
+import os
+from concurrent.futures import Future
 from typing import Any, Self
 
 from . import _native
 from ._bridge import unwrap
+from .errors import SignerError
 from .keys import NAMESPACE, prove, sign_pass
 from .parties import KeyUse, ProvenKey
 
@@ -16,12 +19,14 @@ class Pkcs11Signer:
 
     The URI is that of the command line's ``--key``, such as ``pkcs11:token=broker;object=desk``.
     Whatever goes wrong with the token raises ``SignerError``, and so does a call that passes the
-    URI's ``timeout``. Threads can share one. A process that forks opens its own afterwards.
+    URI's ``timeout``. Threads can share one. A forked process logs in anew when it first signs.
     """
 
     def __init__(self, uri: str) -> None:
-        self._native = _native.Bridge()
-        self.public = bytes.fromhex(self._request("open_token", id=_TOKEN, location=uri))
+        self._uri: str | None = uri
+        # By process, since a session's thread does not survive a fork.
+        self._sessions: dict[int, Future[tuple[_native.Bridge, bytes]]] = {}
+        _, self.public = self._session()
 
     def __enter__(self) -> Self:
         return self
@@ -31,12 +36,17 @@ class Pkcs11Signer:
 
     def close(self) -> None:
         """Closes the session."""
-        self._request("release", id=_TOKEN)
+        self._uri = None
+        session = self._sessions.get(os.getpid())
+        if session and not session.exception():
+            bridge, _ = session.result()
+            _request(bridge, "release", id=_TOKEN)
 
     def sign(self, signed: bytes) -> bytes:
         """Signs a digest, such as an envelope's id."""
         message = (NAMESPACE + signed).hex()
-        return bytes.fromhex(self._request("sign_in_token", token=_TOKEN, message=message))
+        bridge, _ = self._session()
+        return bytes.fromhex(_request(bridge, "sign_in_token", token=_TOKEN, message=message))
 
     def prove(self, network: bytes, usage: KeyUse) -> ProvenKey:
         """As ``SecretKey.prove``."""
@@ -46,5 +56,24 @@ class Pkcs11Signer:
         """As ``SecretKey.sign_pass``."""
         return sign_pass(self, network, expiry, url)
 
-    def _request(self, name: str, **fields: object) -> Any:
-        return unwrap(self._native.call_without_gil(json.dumps({name: fields})))
+    def _session(self) -> tuple[_native.Bridge, bytes]:
+        """Each process tries once, because a token locks after a few wrong PINs."""
+        new: Future[tuple[_native.Bridge, bytes]] = Future()
+        session = self._sessions.setdefault(os.getpid(), new)
+        if session is new:
+            try:
+                new.set_result(self._open())
+            except BaseException as error:
+                new.set_exception(error)
+                raise
+        return session.result()
+
+    def _open(self) -> tuple[_native.Bridge, bytes]:
+        if self._uri is None:
+            raise SignerError("the signer is closed")
+        bridge = _native.Bridge()
+        return bridge, bytes.fromhex(_request(bridge, "open_token", id=_TOKEN, location=self._uri))
+
+
+def _request(bridge: _native.Bridge, name: str, **fields: object) -> Any:
+    return unwrap(bridge.call_without_gil(json.dumps({name: fields})))
