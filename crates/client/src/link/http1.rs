@@ -11,7 +11,7 @@ use hyper::{
 };
 use hyper_util::rt::TokioIo;
 use tokio::{
-    sync::{Semaphore, SemaphorePermit, oneshot},
+    sync::{OwnedSemaphorePermit, Semaphore, oneshot},
     time::{Instant, timeout},
 };
 
@@ -23,11 +23,13 @@ const MAX_CONNECTIONS: usize = 256;
 const PATIENCE: Duration = SILENCE.saturating_add(Duration::from_millis(WAIT_MS));
 
 type Sender = SendRequest<Full<Bytes>>;
+/// A request's place in the pool, which is taken until both it and its dial have ended. A ping has none.
+type Room = Option<Arc<OwnedSemaphorePermit>>;
 
 pub(super) struct Pool {
     /// With the time since which each is idle, the longest first.
     idle: Mutex<Vec<(Instant, Sender)>>,
-    room: Semaphore,
+    room: Arc<Semaphore>,
 }
 
 pub(crate) struct Body<'a> {
@@ -35,7 +37,7 @@ pub(crate) struct Body<'a> {
     incoming: Incoming,
     /// It goes back to the pool at the end of the body.
     sender: Option<Sender>,
-    _room: Option<SemaphorePermit<'a>>,
+    _room: Room,
 }
 
 pub(super) fn builder() -> Builder {
@@ -46,7 +48,7 @@ pub(super) fn builder() -> Builder {
 
 impl Pool {
     pub(super) fn new() -> Self {
-        Self { idle: Mutex::default(), room: Semaphore::new(MAX_CONNECTIONS) }
+        Self { idle: Mutex::default(), room: Semaphore::new(MAX_CONNECTIONS).into() }
     }
 
     pub(super) async fn adopt(&self, socket: Box<dyn Socket>) -> Result<(), AnyError> {
@@ -60,15 +62,14 @@ impl Pool {
         route: &Arc<Route>,
         request: Request<Bytes>,
     ) -> Result<Response<Body<'_>>, AnyError> {
-        let room = self.room.acquire().await?;
-        let response = self.exchange(route, request).await?;
-        Ok(response.map(|body| Body { _room: Some(room), ..body }))
+        let room = self.room.clone().acquire_owned().await?;
+        self.exchange(route, request, Some(room.into())).await
     }
 
     /// It does not wait for room.
     pub(super) async fn ping(self: &Arc<Self>, route: &Arc<Route>) -> Result<(), AnyError> {
         let request = Request::head(format!("{}/v1/health", route.base)).body(Bytes::new())?;
-        let answer = async { self.exchange(route, request).await?.body_mut().chunk().await };
+        let answer = async { self.exchange(route, request, None).await?.body_mut().chunk().await };
         timeout(SILENCE, answer).await.map_err(|_| SILENT)?.map(drop)
     }
 
@@ -76,6 +77,7 @@ impl Pool {
         self: &Arc<Self>,
         route: &Arc<Route>,
         request: Request<Bytes>,
+        room: Room,
     ) -> Result<Response<Body<'_>>, AnyError> {
         let request = in_origin_form(request)?;
         let upload = Duration::from_millis(longest_upload_ms(request.body().len() as u64));
@@ -84,7 +86,7 @@ impl Pool {
             let is_reused = idle.is_some();
             let mut sender = match idle {
                 Some(sender) => sender,
-                None => self.dial(route).await?,
+                None => self.dial(route, room.clone()).await?,
             };
             let asking = async {
                 sender.ready().await?;
@@ -95,7 +97,7 @@ impl Pool {
                 Err(error) if is_reused && !error.is_parse() => {}
                 response => {
                     let body =
-                        |incoming| Body { pool: self, incoming, sender: Some(sender), _room: None };
+                        |incoming| Body { pool: self, incoming, sender: Some(sender), _room: room };
                     return Ok(response?.map(body));
                 }
             }
@@ -103,7 +105,7 @@ impl Pool {
     }
 
     /// A dial that outlives its call serves the next.
-    async fn dial(self: &Arc<Self>, route: &Arc<Route>) -> Result<Sender, AnyError> {
+    async fn dial(self: &Arc<Self>, route: &Arc<Route>, room: Room) -> Result<Sender, AnyError> {
         let (pool, route) = (self.clone(), route.clone());
         let (caller, dialled) = oneshot::channel();
         tokio::spawn(async move {
@@ -111,6 +113,7 @@ impl Pool {
             if let Err(Ok(unclaimed)) = caller.send(outcome) {
                 pool.idle.lock().push((Instant::now(), unclaimed));
             }
+            drop(room);
         });
         dialled.await?
     }

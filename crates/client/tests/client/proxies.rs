@@ -237,3 +237,32 @@ async fn what_never_ends_beside_an_answer_of_http1_is_hung_up_on() {
         }
     }
 }
+
+#[tokio::test]
+async fn dials_that_outlive_their_calls_count_among_the_connections() {
+    let mut stage = Stage::with_home(Act::Honest).await;
+    let router = stage.router(0);
+    let url = server(move |socket, _| serve_http1(socket, router.clone())).await;
+    let address = url.replace("http://", "");
+    // Each dial holds a share of it, and hangs while it is locked.
+    let gate = Arc::new(tokio::sync::RwLock::new(()));
+    let shared = Arc::downgrade(&gate);
+    stage.config.urls = vec![url];
+    stage.config.connector = Some(Arc::new(move |_| {
+        let (gate, address) = (shared.upgrade(), address.clone());
+        Box::pin(async move {
+            drop(gate.unwrap_or_default().read().await);
+            Ok(Box::new(TcpStream::connect(address).await?) as _)
+        })
+    }));
+    let client = stage.client();
+    client.status(0, AMPLE).await.unwrap();
+
+    let _locked = gate.write().await;
+    for _ in 0..4 {
+        let hasty = (0..200).map(|_| client.status(0, Duration::from_millis(50)));
+        futures::future::join_all(hasty).await;
+        let dials = Arc::strong_count(&gate) - 1;
+        assert!(dials <= 257, "{dials} dials, where 256 and one of HTTP/2 are allowed");
+    }
+}
