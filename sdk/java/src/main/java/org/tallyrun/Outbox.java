@@ -21,6 +21,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinWorkerThread;
 
 /**
  * Sends each piece of business at most once, however often the program crashes and asks again.
@@ -49,6 +51,12 @@ public final class Outbox implements AutoCloseable {
 
   /** For the other steps that wait for the disk. No code of the caller's runs on it. */
   private final Executor files = Bridge.atMost(1, "tallyrun-outbox-files");
+
+  private static final int CALLBACKS_AT_ONCE = 64;
+
+  /** This kind of pool replaces a thread that waits for a future, which may be one of its own. */
+  private final Executor callbacks =
+      new ForkJoinPool(CALLBACKS_AT_ONCE, pool -> new ForkJoinWorkerThread(pool) {}, null, true);
 
   private final Path folder;
   private final Client client;
@@ -108,7 +116,8 @@ public final class Outbox implements AutoCloseable {
 
   /**
    * Sends these entries, unless they were sent under this name before, and finds out what became of
-   * them. Cancelling the future does not stop that.
+   * them. Cancelling the future does not stop that. Its callbacks may block. Up to 64 of an
+   * outbox's run at once, besides those that wait for another future.
    *
    * @return {@link Verdict.Certified} is final. After any other verdict, or a failure, call this
    *     again. It fails with an {@link IllegalArgumentException} if the name was used for other
@@ -127,7 +136,7 @@ public final class Outbox implements AutoCloseable {
                     .thenComposeAsync(this::run, files)
                     .thenApplyAsync(this::remembered, files));
     sending.whenComplete((verdict, failure) -> underWay.remove(name, sending));
-    return sending.whenCompleteAsync((verdict, failure) -> {}, Bridge.THREADS);
+    return sending.whenCompleteAsync((verdict, failure) -> {}, callbacks);
   }
 
   /**

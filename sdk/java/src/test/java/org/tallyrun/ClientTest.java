@@ -23,7 +23,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -327,6 +329,25 @@ class ClientTest {
       mended.countDown();
     }
     assertEquals(40, paidOutOf(client, 183));
+  }
+
+  @Test
+  void anOutboxTakesNoThreadForEachCallbackThatBlocks(@TempDir Path folder) throws Exception {
+    var threads = ConcurrentHashMap.<Thread>newKeySet();
+    Runnable blocks =
+        () -> {
+          threads.add(Thread.currentThread());
+          LockSupport.parkNanos(Duration.ofSeconds(2).toNanos());
+        };
+    try (Outbox outbox = Outbox.open(folder, client)) {
+      LongStream.range(0, 120)
+          .mapToObj(n -> outbox.send("P" + n, payment(185, 1), key(85)).thenRun(blocks))
+          .toList()
+          .forEach(call -> call.join());
+    }
+    threads.remove(Thread.currentThread());
+    assertTrue(threads.size() <= 80, threads.size() + " threads ran callbacks");
+    assertEquals(120, paidOutOf(client, 185));
   }
 
   @Test
