@@ -44,6 +44,8 @@ async fn reads_go_on_when_a_stall_leaves_committed_blocks_without_a_certificate(
         let config = network.config(validator);
         config.consensus.execute_on = [ExecuteOn::Commit, ExecuteOn::Vote][validator % 2];
         config.history = only_deltas();
+        // If more than five wait for their certificates, none counts until the next snapshot.
+        config.history.delta_period_ms = 2_000.try_into().unwrap();
         network.start(validator, switched(&endorses, &votes));
     }
     network.start_the_rest().await;
@@ -60,7 +62,7 @@ async fn reads_go_on_when_a_stall_leaves_committed_blocks_without_a_certificate(
     // So that a delta has been made of blocks that are to be taken back.
     let time = network.until(0, |status| status.committed >= height).await.time;
     for validator in 0..2 {
-        network.until(validator, |status| status.time > time + 400).await;
+        network.until(validator, |status| status.time > time + 2_100).await;
     }
     votes.store(false, Relaxed);
     for validator in 0..2 {
