@@ -16,7 +16,7 @@ use axum::{
 use serde::Deserialize;
 use tallyrun_protocol::{
     CertifiedAccount, Height,
-    api::{BINARY, Code, Problem},
+    api::{BINARY, Code, HEIGHT_HEADER, Problem},
     codec,
 };
 use tokio::{net::TcpListener, runtime::Runtime};
@@ -31,7 +31,8 @@ struct Params {
 /// Takes validator 0's place in the network's file, and repeats its present answers until it is dropped.
 pub(crate) fn freeze_the_first(shell: &Shell) -> Runtime {
     let url = shell.validators()[0]["api"].as_str().unwrap().to_owned();
-    let answers = ["/v1/assets", "/v1/accounts/0", "/v1/motions"].map(|it| (it, fetch(&url, it)));
+    let answers = ["/v1/assets", "/v1/accounts/0", "/v1/motions", "/v1/epochs"]
+        .map(|it| (it, fetch(&url, it)));
     let height = codec::decode::<CertifiedAccount>(&answers[1].1).unwrap().height();
     let behind = || {
         let problem =
@@ -44,7 +45,8 @@ pub(crate) fn freeze_the_first(shell: &Shell) -> Runtime {
             if params.min_height > Some(height) {
                 return behind();
             }
-            ([(header::CONTENT_TYPE, BINARY)], body).into_response()
+            ([(header::CONTENT_TYPE, format_of(path))], [(HEIGHT_HEADER, height.0)], body)
+                .into_response()
         };
         router = router.route(path, get(answer));
     }
@@ -56,10 +58,15 @@ pub(crate) fn freeze_the_first(shell: &Shell) -> Runtime {
     runtime
 }
 
+/// Clients ask for lists in JSON.
+fn format_of(path: &str) -> &'static str {
+    if path == "/v1/motions" { "application/json" } else { BINARY }
+}
+
 fn fetch(url: &str, path: &str) -> Bytes {
     let mut socket = TcpStream::connect(url.trim_start_matches("http://")).unwrap();
     socket
-        .write_all(format!("GET {path} HTTP/1.0\r\naccept: {BINARY}\r\n\r\n").as_bytes())
+        .write_all(format!("GET {path} HTTP/1.0\r\naccept: {}\r\n\r\n", format_of(path)).as_bytes())
         .unwrap();
     let mut answer = Vec::new();
     socket.read_to_end(&mut answer).unwrap();

@@ -128,6 +128,7 @@ fn a_finished_draft_is_judged_again_before_it_is_sent() {
     shell.ok("govern change-validators --remove 4 --draft first");
     shell.ok("govern change-validators --remove 3 --draft second");
     shell.ok("sign first");
+    shell.ok("epoch --wait-for 1");
     let said = shell.expect(6, "sign second");
     assert!(said.contains("has not sent the draft: this lowers f from 1 (of 4"), "{said}");
     shell.ok("sign second --allow-lower-f");
