@@ -24,7 +24,7 @@ This page has how far each got, what the fixes cost, and the leads that nobody h
 | The fixes of the export | EX30 to EX36, CN30 | Three random runs with 15 failovers and 31 freezes, all equal to the chain |
 | The third fixes of files | FI50 to FI58 | Two random days with 246 kills, and ten false answers to a renewal |
 | The fixes of the API | SR20 to SR23 | 95 stalls in which 9,200 blocks were undone, with 23,763 true balances |
-| The second fixes of clients | CL30 to CL35 | |
+| The second fixes of clients | CL30 to CL37 | About 19,300 payments amid faults, 636 forks, and 14 kills of an outbox |
 
 The readers judged some changed tests to be weaker. Two tests of clocks wait longer for a true correction, as the new rule does.
 The old network fakes its files' times of birth, and so does not test the rule that reads them.

@@ -277,6 +277,14 @@ The letters of these ids name the part that was being tested.
 | [CL13](cl13-again-signs-half-a-close-out.md) | `submit --again` signs half a close-out in a file that 0.4.0 began | fixed |
 | [CL14](cl14-valid-pkcs11-uri-refused.md) | valid PKCS#11 URIs are refused | fixed |
 | [CL15](cl15-two-slips-show-a-secret.md) | two slips still show a secret | fixed |
+| [CL30](cl30-a-slow-lead-holds-an-envelope.md) | One slow lead holds a large envelope for 30 s | fixed |
+| [CL31](cl31-a-hung-signer-stops-an-outbox.md) | One hung signer stops a Java `Outbox`'s payments under all other keys | fixed |
+| [CL32](cl32-no-expiry-without-a-pass.md) | Where reads are closed, a client without a pass is not told why it gets no `Expired` | fixed |
+| [CL33](cl33-an-inherited-signer-times-out.md) | After a fork, an inherited `Pkcs11Signer` only times out | fixed |
+| [CL34](cl34-a-twin-motion-in-a-stall.md) | In a stall of over a minute, `govern` opens a twin motion | fixed |
+| [CL35](cl35-verify-refuses-a-drafts-receipt.md) | `verify` refuses the first signer's true receipt of a co-signed draft | fixed |
+| [CL36](cl36-http1-dials-without-a-bound.md) | Over HTTP/1.1 a client opens connections without a bound | fixed |
+| [CL37](cl37-a-thread-for-each-blocking-callback.md) | Java's `Outbox` takes a thread for each callback that blocks | fixed |
 | [CN1](cn1-what-remains-shown-as-settled.md) | A block showed what remained as settled | fixed |
 | [CN2](cn2-amounts-without-decimals.md) | Amounts without their decimals, and a cancellation called settled | fixed |
 | [CN3](cn3-green-beside-a-dead-validator.md) | A member's page stayed green beside a dead validator | fixed |
@@ -289,6 +297,8 @@ The letters of these ids name the part that was being tested.
 | [CN10](cn10-raw-errors-in-lookups.md) | Lookups showed the parser's errors | fixed |
 | [CN11](cn11-members-page-invents-a-need.md) | The member's page can invent a funding need while trades settle | fixed |
 | [CN12](cn12-no-quorum-while-committing.md) | The console said "No quorum" while payments were certified | fixed |
+| [CN30](cn30-need-from-a-later-trade.md) | A trade that matches during a reading feigns a need | fixed |
+| [CN31](cn31-trades-in-every-reading.md) | Trades that match during every reading can feign a need | open |
 | [CO2](co2-jump-after-a-restart.md) | after a start, a jump of the clock was believed at once | fixed |
 | [CO3](co3-packing-stops.md) | one batch that did not compress stopped all packing | fixed |
 | [CO4](co4-starter-costs-a-view.md) | a validator that started an epoch behind cost a view | fixed |
@@ -316,6 +326,15 @@ The letters of these ids name the part that was being tested.
 | [EX16](ex16-frozen-with-the-users-memory.md) | A frozen exporter holds up every command of its user | fixed |
 | [EX17](ex17-quadratic-fold.md) | Folding a member's part can take quadratic time | fixed |
 | [EX18](ex18-leads-of-the-export-and-the-console.md) | The other leads of the export and the console | fixed |
+| [EX30](ex30-migration-deadlocks-with-readers.md) | A migration deadlocks with plain readers | fixed |
+| [EX31](ex31-prefer-in-the-clear.md) | With `sslmode=prefer`, a list of revocations turns TLS off | fixed |
+| [EX32](ex32-frozen-in-a-fold.md) | Behind a pool, an exporter that froze in its folds is not ended | fixed |
+| [EX33](ex33-failover-loses-the-migration.md) | A failover that loses the migration or the opening ends the exporter | fixed |
+| [EX34](ex34-rival-that-cannot-write.md) | A second exporter that cannot write stops a sound one | fixed |
+| [EX35](ex35-once-never-ends.md) | `--once` beside a running exporter does not end over a slow line | fixed |
+| [EX36](ex36-password-file-passed-over.md) | A password file that serves `psql` is passed over | fixed |
+| [EX37](ex37-three-needless-refusals.md) | Three needless refusals at the start | fixed |
+| [EX38](ex38-self-signed-certificate.md) | The export refuses certificates that `psql` takes | open |
 | [FE1](fe1-small-mtu.md) | On a path whose packets are too small, a validator sticks and says `no quorum` | fixed |
 | [FE2](fe2-expiring-certificate.md) | Health stays good when the API's certificate has expired, and a reload takes such a one | fixed |
 | [FE3](fe3-ipv6-only.md) | The configs of a ceremony with IPv6 addresses alone do not start | fixed |
@@ -360,6 +379,15 @@ The letters of these ids name the part that was being tested.
 | [FI40](fi40-same-paid-claims-again.md) | `entitlements --same` paid a named dividend's claims again | fixed |
 | [FI41](fi41-again-rejects-an-accepted-request.md) | `--again` can answer an accepted request to cancel with `Rjctd`, if its refused first version is still in the folder | fixed |
 | [FI42](fi42-correction-after-a-part.md) | A correction of a trade that was cancelled after settling in part is sent in full | fixed |
+| [FI50](fi50-a-duplicate-was-taken-for-unsent.md) | After a lost journal and a usual run, a correction became a second trade | fixed |
+| [FI51](fi51-old-links-were-forgotten.md) | Links that 0.4.0 took were forgotten with their files | fixed |
+| [FI52](fi52-twins-on-two-accounts.md) | Identical trades on two accounts were cancelled crosswise | fixed |
+| [FI53](fi53-correction-after-a-stop.md) | The correction of a stopped and cancelled trade was refused for good | fixed |
+| [FI54](fi54-one-validator-hid-a-match.md) | One validator could hide a matched trade from a new journal | fixed |
+| [FI55](fi55-again-sent-a-linked-row-alone.md) | `--again` sent alone a row that had been linked to its group | fixed |
+| [FI56](fi56-only-one-claim-was-looked-for.md) | A dividend was looked for by its first claim alone | fixed |
+| [FI57](fi57-a-moved-file-was-its-own-copy.md) | A moved file was refused as its own copy | fixed |
+| [FI58](fi58-a-kill-ended-the-search.md) | A kill ended a new journal's search for good | fixed |
 | [A test](gap-closed-by-queued-frames.md) | A test of gaps failed by chance, because its validator had no gap | fixed |
 | [LE1](le1-price-forgotten.md) | a restarted settler forgot the price, and paid a gain before its loss | fixed |
 | [LE2](le2-ring-beside-an-older-fail.md) | a ring never settled beside an older fail that was owed onward | fixed |
@@ -420,6 +448,7 @@ The letters of these ids name the part that was being tested.
 | [RE14](re14-chosen-chain-never-goes-on.md) | after the runbook for a second chain, the chosen chain never went on | fixed |
 | [RE15](re15-restart-in-a-long-stall.md) | one restart during a long stall makes the network wait for an operator | open |
 | [RE16](re16-rejected-chain-goes-on.md) | a forked validator joined the other chain, so choosing its chain went on with the rejected one | fixed |
+| [RE17](re17-read-from-before-the-start.md) | in a stall, a restarted validator answered from before its start | fixed |
 | [S1](s1-one-liar-frees-a-gain.md) | one validator's false list made the settler pay a gain before its loss | fixed |
 | [S4](s4-a-lie-is-never-corrected.md) | one false list kept a funded trade from settling | fixed |
 | [S5](s5-java-retry-of-a-book.md) | Java's `Outbox` refuses the retry of a booking whose date has microseconds | fixed |
@@ -433,6 +462,10 @@ The letters of these ids name the part that was being tested.
 | [SR7](sr7-three-times-the-share-of-memory.md) | A stranger can hold three times its share of memory | fixed |
 | [SR8](sr8-one-address-takes-all-connections.md) | Under a limit of 1,024 open files, one address can take all connections | fixed |
 | [SR9](sr9-group-reset-uncounted.md) | With little memory, a reading client's group is reset, and nothing counts that | fixed |
+| [SR20](sr20-streams-of-the-departed.md) | Clients that have gone keep their connections, and shut the API until a restart | fixed |
+| [SR21](sr21-old-cross-signature.md) | An expired cross-signature fails health and blocks renewals, although clients connect | fixed |
+| [SR22](sr22-removal-through-a-cut-off-home.md) | `govern` cannot remove a validator while the one that it asks first is cut off | fixed |
+| [SR23](sr23-f-still-falls-in-silence.md) | f still falls without `--allow-lower-f` | fixed |
 | [ST1](st1-bad-sector.md) | One bad sector stops pruning and mending | fixed |
 | [ST2](st2-older-segment.md) | A flipped bit before the last segment can stop a validator | fixed |
 | [ST3](st3-expiry-after-absence.md) | Under retention, a rolling restart can leave an envelope without a verdict | fixed |
@@ -440,6 +473,13 @@ The letters of these ids name the part that was being tested.
 | [ST5](st5-epochs-outrun-a-download.md) | A snapshot is thrown away if an epoch ends while it is fetched | fixed |
 | [ST6](st6-damaged-delta-is-offered.md) | A damaged delta is offered again and again, until its holder restarts | fixed |
 | [ST7](st7-damaged-block-not-yet-executed.md) | A damaged block that is yet to be executed is not fetched again | fixed |
+| [ST20](st20-spared-results-not-mended.md) | Recent results that are damaged after their blocks were pruned are not mended until a restart | fixed |
+| [ST21](st21-bad-sector-stops-a-start.md) | An unreadable sector outside the last segment stops every start | fixed |
+| [ST22](st22-full-disk-loses-verdicts.md) | After its disk was full, a validator gives no verdicts for the time before | fixed |
+| [ST23](st23-health-fails-through-a-long-fill.md) | One failed write fails health for the whole of a long filling | fixed |
+| [ST24](st24-old-gap-holds-up-a-new-one.md) | While an old gap is being filled, a newer one gets nothing | fixed |
+| [ST25](st25-pruning-fails-health.md) | Plain pruning makes sound validators fail their health | fixed |
+| [ST30](st30-no-way-back-to-a-certified-state.md) | A damaged snapshot is not replaced in a stall that is far beyond the last certificate | open |
 | [SU1](su1-image-with-its-boot.md) | machines that were reverted without a boot were not in doubt | fixed |
 | [SU2 = OP4](su2-init-beside-a-peer-in-doubt.md) | `init` took the silence of peers in doubt for a new network | fixed |
 | [SU3](su3-doubt-ends-on-a-full-disk.md) | a doubt that ended on a full disk came back at the next start | fixed |
