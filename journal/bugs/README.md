@@ -388,6 +388,9 @@ The letters of these ids name the part that was being tested.
 | [FI56](fi56-only-one-claim-was-looked-for.md) | A dividend was looked for by its first claim alone | fixed |
 | [FI57](fi57-a-moved-file-was-its-own-copy.md) | A moved file was refused as its own copy | fixed |
 | [FI58](fi58-a-kill-ended-the-search.md) | A kill ended a new journal's search for good | fixed |
+| [FI59](fi59-link-with-a-position.md) | a correction through a refused link with a position becomes a second trade | open |
+| [FI60](fi60-archived-before-a-lost-journal.md) | after a lost journal, a correction goes beside an original whose file has gone | open |
+| [FI61](fi61-longer-version-of-an-old-file.md) | the whole version of a cut file that 0.4.0 paid is paid in full | open |
 | [A test](gap-closed-by-queued-frames.md) | A test of gaps failed by chance, because its validator had no gap | fixed |
 | [LE1](le1-price-forgotten.md) | a restarted settler forgot the price, and paid a gain before its loss | fixed |
 | [LE2](le2-ring-beside-an-older-fail.md) | a ring never settled beside an older fail that was owed onward | fixed |
