@@ -13,7 +13,7 @@ fuzz_target!(|input: ([&str; 3], u16, [Option<&str>; 4], &str)| {
     let ([host, database, user], port, others, secret) = input;
     let mut config = Config::new();
     config.host(host).port(port).dbname(database).user(user);
-    if let Some(found) = password::in_line(secret, &config) {
+    if let Some(found) = password::in_line(secret.as_bytes(), &config) {
         assert!(found.len() + 4 <= secret.len());
     }
 
@@ -27,5 +27,8 @@ fuzz_target!(|input: ([&str; 3], u16, [Option<&str>; 4], &str)| {
     fields.push(secret);
     let escaped = fields.iter().map(|field| field.replace('\\', r"\\").replace(':', r"\:"));
     let line = Vec::from_iter(escaped).join(":");
-    assert_eq!(password::in_line(&line, &config).as_deref(), is_ours.then_some(secret));
+    assert_eq!(
+        password::in_line(line.as_bytes(), &config).as_deref(),
+        is_ours.then_some(secret.as_bytes())
+    );
 });

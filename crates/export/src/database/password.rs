@@ -17,7 +17,7 @@ pub(super) fn find(file: Option<&Path>, config: &Config) -> Option<Vec<u8>> {
 }
 
 /// `config` names one server. The line may be in any encoding.
-fn in_line(line: &[u8], config: &Config) -> Option<Vec<u8>> {
+pub(super) fn in_line(line: &[u8], config: &Config) -> Option<Vec<u8>> {
     let [host, port, database, user, password, ..] = &fields(line)[..] else { return None };
     let fits = |field: &[u8], value: Option<&str>| {
         field == b"*" || Some(field) == value.map(str::as_bytes)
