@@ -50,20 +50,6 @@ def status(desk, validator):
     return desk.network.get(validator, "/v1/status")
 
 
-def test_the_folder_of_a_validator_that_is_catching_up_is_no_backup(desk):
-    desk.network.kill(3)
-
-    def objection_amid_catching_up():
-        desk.run(f"transfer 1 USD --from 0 --to 1 {desk.key(0)}")
-        view = status(desk, 0)["view"]
-        desk.network.start(3)
-        eventually(lambda: status(desk, 3)["view"] >= view)
-        copy(desk, 3)
-        return objection(desk, 3)
-
-    assert "that it does not hold" in eventually(objection_amid_catching_up)
-
-
 def test_copies_from_before_an_epochs_end_are_refused_and_all_go_on_from_later_ones(desk):
     network = desk.network
     back_up(desk, 0)
@@ -104,3 +90,11 @@ def test_results_beyond_the_chain_or_a_start_that_never_ended_make_no_backup(des
     status(desk, 0)
     copy(desk, 0)
     assert "had not finished starting" in objection(desk, 0)
+
+
+def test_a_node_that_signs_nothing_has_its_commits_on_disk_all_the_same(desk):
+    desk.run("govern change-validators --remove 3 --allow-lower-f")
+    eventually(lambda: status(desk, 3)["epoch"] == 1)
+    paid = desk.json(f"transfer 1 USD --from 0 --to 1 {desk.key(0)}")
+    audit = "audit --config validator-3/config.toml"
+    eventually(lambda: desk.json(audit)["height"] >= paid["height"])

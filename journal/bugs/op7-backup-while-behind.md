@@ -12,4 +12,4 @@ State: fixed
 
 To give the QC up would order other blocks at heights that are proven to have committed, which is a fork. So if three disks of four are lost just while the fourth catches up, the network cannot go on, and the guide says so.
 
-**Test.** `tests/test_backups.py`.
+**Test.** `a_folder_must_hold_each_block_and_batch_below_its_qc`. A first test killed a real validator amid its catching up, and often missed that moment.

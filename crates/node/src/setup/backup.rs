@@ -69,3 +69,54 @@ fn reaches_its_qc(disk: &Recovered, root: &Block) -> bool {
         .any(|block| block.parent == root.id())
         && top.lane_order().all(has_lane)
 }
+
+#[cfg(test)]
+mod tests {
+    use tallyrun_consensus::{Certificates, Safety};
+    use tallyrun_protocol::{
+        Aggregate, Batch, BatchBody, BlockBody, Epoch, Qc, Signature, Timestamp, Tip, ValidatorId,
+        bls, development,
+    };
+
+    use super::*;
+
+    #[test]
+    fn a_folder_must_hold_each_block_and_batch_below_its_qc() {
+        let genesis = development::genesis(1, 1, Timestamp(0));
+        let root = genesis_block(&genesis, &Committee::new(&genesis).unwrap());
+        let child = |parent: &Block| {
+            let batch = Batch::new(BatchBody {
+                epoch: Epoch(0),
+                lane: ValidatorId(0),
+                parent: parent.tip(ValidatorId(0)),
+                envelopes: vec!["envelope".into()],
+                surcharge: 0,
+                signature: Signature([0; 64]),
+            });
+            let cut: Vec<Tip> = vec![batch.tip()];
+            let (view, height) = (parent.view + 1, parent.height + 1);
+            let body =
+                BlockBody { view, height, parent: parent.id(), cut, ..BlockBody::clone(parent) };
+            (Block::new(body), batch)
+        };
+        let first = child(&root);
+        let second = child(&first.0);
+        let quorum = Aggregate { signers: Default::default(), signature: bls::Signature([0; 96]) };
+        let qc = Qc { view: second.0.view, block: second.0.id(), quorum };
+        let certificates = Certificates { qc: Some(qc), tc: None };
+        let whole = Recovered {
+            safety: Some(Safety { certificates, ..Safety::default() }),
+            blocks: vec![first.0, second.0],
+            batches: vec![first.1, second.1],
+            ..Recovered::default()
+        };
+        assert!(reaches_its_qc(&whole, &root));
+        for missing in 0..2 {
+            let (mut lacks_a_block, mut lacks_a_batch) = (whole.clone(), whole.clone());
+            lacks_a_block.blocks.remove(missing);
+            lacks_a_batch.batches.remove(missing);
+            assert!(!reaches_its_qc(&lacks_a_block, &root));
+            assert!(!reaches_its_qc(&lacks_a_batch, &root));
+        }
+    }
+}
