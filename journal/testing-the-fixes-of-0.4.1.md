@@ -22,14 +22,16 @@ This page has how far each got, what the fixes cost, and the leads that nobody h
 | The fixes of the core and the settler | CO7 to CO12, LE18, LE19 | 96 random days, and 31 changes to and from 0.3.1 |
 | The fixes of storage | ST20 to ST25 | About 350 power cuts, 48 damaged files and 54,000 certified answers |
 | The fixes of the export | EX30 to EX36, CN30 | Three random runs with 15 failovers and 31 freezes, all equal to the chain |
-| The third fixes of files | FI50 to FI58 | Two random days with 246 kills, and ten false answers to a renewal |
+| The third fixes of files | FI50 to FI61 | Two random days with 246 kills, and ten false answers to a renewal |
 | The fixes of the API | SR20 to SR23 | 95 stalls in which 9,200 blocks were undone, with 23,763 true balances |
 | The second fixes of clients | CL30 to CL37 | About 19,300 payments amid faults, 636 forks, and 14 kills of an outbox |
+| The later fixes of files, clients and the export | FI70 to FI73, CL50, EX50 | A random day with 111 kills, and an export through two failovers |
+| The later fixes of the validator and the settler | CO20 to CO22, LE20, LE21 | Three forks, and 27 rounds of damaged snapshots |
 
 The readers judged some changed tests to be weaker. Two tests of clocks wait longer for a true correction, as the new rule does.
 The old network fakes its files' times of birth, and so does not test the rule that reads them.
 
-Nobody else has yet tried the fixes of OP11 to OP14, CL12 to CL15, FI40 and CN12, or those of the finds in the table's last six rows. Each of those six testers found at least one bug that a fix had brought.
+Nobody else has yet tried the fixes of OP11 to OP14, CL12 to CL15, FI40 and CN12, or those of CO21, CL30, CL32 to CL36, FI56 and CN30. Nearly each tester of fixes found a bug that one had brought.
 
 ## What the fixes cost
 

@@ -285,6 +285,7 @@ The letters of these ids name the part that was being tested.
 | [CL35](cl35-verify-refuses-a-drafts-receipt.md) | `verify` refuses the first signer's true receipt of a co-signed draft | fixed |
 | [CL36](cl36-http1-dials-without-a-bound.md) | Over HTTP/1.1 a client opens connections without a bound | fixed |
 | [CL37](cl37-a-thread-for-each-blocking-callback.md) | Java's `Outbox` takes a thread for each callback that blocks | fixed |
+| [CL50](cl50-keys-on-one-slow-signer.md) | a Java outbox floods one signer that holds many keys | open |
 | [CN1](cn1-what-remains-shown-as-settled.md) | A block showed what remained as settled | fixed |
 | [CN2](cn2-amounts-without-decimals.md) | Amounts without their decimals, and a cancellation called settled | fixed |
 | [CN3](cn3-green-beside-a-dead-validator.md) | A member's page stayed green beside a dead validator | fixed |
@@ -309,6 +310,8 @@ The letters of these ids name the part that was being tested.
 | [CO10](co10-blocks-beyond-the-stored-qc.md) | restored copies dropped a payment that the survivor had committed | fixed |
 | [CO11](co11-results-beyond-the-chain.md) | a copy with results beyond its chain made its validator exit at each start | fixed |
 | [CO12](co12-forked-validators-sign.md) | a forked validator signed again after a restart | fixed |
+| [CO20](co20-runbook-discards-the-chosen-chain.md) | the runbook for a second chain can discard the chosen chain | open |
+| [CO21](co21-follower-writes-nothing.md) | a node that signed nothing did not write its chain | fixed |
 | [EX1](ex1-failover-behind-a-pooler.md) | after a failover behind a pooler, the export's balances are wrong for good | fixed |
 | [EX2](ex2-dividend-with-a-clearing-house.md) | With a clearing house, `entitlements` takes quadratic time | fixed |
 | [EX3](ex3-statement-left-in-the-pool.md) | SIGTERM can leave a prepared statement in a pooler's session | fixed |
@@ -335,6 +338,7 @@ The letters of these ids name the part that was being tested.
 | [EX36](ex36-password-file-passed-over.md) | A password file that serves `psql` is passed over | fixed |
 | [EX37](ex37-three-needless-refusals.md) | Three needless refusals at the start | fixed |
 | [EX38](ex38-self-signed-certificate.md) | The export refuses certificates that `psql` takes | open |
+| [EX50](ex50-migration-never-gets-its-locks.md) | short readers can starve the export's migration | open |
 | [FE1](fe1-small-mtu.md) | On a path whose packets are too small, a validator sticks and says `no quorum` | fixed |
 | [FE2](fe2-expiring-certificate.md) | Health stays good when the API's certificate has expired, and a reload takes such a one | fixed |
 | [FE3](fe3-ipv6-only.md) | The configs of a ceremony with IPv6 addresses alone do not start | fixed |
@@ -391,6 +395,10 @@ The letters of these ids name the part that was being tested.
 | [FI59](fi59-link-with-a-position.md) | a correction through a refused link with a position becomes a second trade | open |
 | [FI60](fi60-archived-before-a-lost-journal.md) | after a lost journal, a correction goes beside an original whose file has gone | open |
 | [FI61](fi61-longer-version-of-an-old-file.md) | the whole version of a cut file that 0.4.0 paid is paid in full | open |
+| [FI70](fi70-twins-after-a-lost-journal.md) | after a lost journal, identical trades are not compared | open |
+| [FI71](fi71-first-run-fails-otherwise.md) | a new journal whose first run fails sends a correction beside its original | open |
+| [FI72](fi72-new-twin-after-a-lost-journal.md) | after a lost journal, a new identical trade takes the old one's number | open |
+| [FI73](fi73-cancelled-by-hand.md) | the correction of a side that was cancelled by hand is refused | open |
 | [A test](gap-closed-by-queued-frames.md) | A test of gaps failed by chance, because its validator had no gap | fixed |
 | [LE1](le1-price-forgotten.md) | a restarted settler forgot the price, and paid a gain before its loss | fixed |
 | [LE2](le2-ring-beside-an-older-fail.md) | a ring never settled beside an older fail that was owed onward | fixed |
@@ -410,6 +418,8 @@ The letters of these ids name the part that was being tested.
 | [LE16](le16-ring-with-a-tied-net.md) | a ring with a tied net did not settle beside many fails | fixed |
 | [LE17](le17-proceeds-go-to-a-later-trade.md) | a sale's proceeds went to a later, smaller purchase | fixed |
 | [LE18](le18-anothers-fail-costs-a-rank.md) | another's fail cost a trade its rank | fixed |
+| [LE20](le20-many-sales-use-up-the-wakings.md) | many sales use up the settler's wakings | open |
+| [LE21](le21-proceeds-in-another-envelope.md) | proceeds in another envelope go to a later trade | open |
 | [LI1](li1-one-liar-forks.md) | One liar of four forked the chain | fixed |
 | [LI2](li2-snapshot-erases-a-block.md) | a liar's true snapshot made every honest validator lose a block | fixed |
 | [LI3](li3-false-round-trips.md) | a liar's false round trips left waits of 30 s after a healing | fixed |
