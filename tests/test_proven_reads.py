@@ -123,7 +123,7 @@ UNPROVEN = {
     "pending_sides pending_page obligations elsewhere validators sign_with_at sign_as_given "
     "instructions list now sign_at declaration ask_around confirmation resume "
     "agreed_obligation agreed_obligations agreed_pending_sides agreed_due agreed_list "
-    "fails notices_since",
+    "fails notices_since agreed_notices_since",
     "python": "open close sign survey instructions pending_sides obligations unverified",
     "java": "builder sign prove pendingOf pendingFor sidesOf sidesFor obligations "
     "minHeight memory close",
