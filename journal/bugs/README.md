@@ -254,6 +254,7 @@ The table has the worst first. The number in an id only counts, and its letter s
 | [O25](o25-check-shares-ports.md) | The check from outside does not claim its ports, and reports a violation if another network takes them | fixed |
 | [O40](o40-the-checks-own-delays.md) | The check from outside blamed a validator for its own delays | fixed |
 | [F6](f6-kind-figures.md) | Three of the lab's checks were kinder than their names | fixed |
+| [F7](f7-two-logins-to-softhsm.md) | A test failed by chance when two processes logged in to SoftHSM at once | fixed |
 | [K20](k20-slow-results.md) | Results take more than 2 s while a third are silent or lie | **open** |
 
 ## Found in release 0.4.0, and in its fixes
