@@ -2,6 +2,20 @@
 
 [The check](../tests/outside/README.md) has been run twelve times. This page has the last five runs, and [the earlier ones](#the-earlier-runs) in brief.
 
+## The check without excuses
+
+**The problem.** A missed limit made a run inconclusive if the cores were 90% busy or the checker a second late, and three changes had widened that. So `weather` first passed for inconclusive, and nobody knew
+whether healthy validators leave requests unanswered (U17). P4 was timed by the first result at any validator, which no member sees.
+
+| Change | Why |
+|---|---|
+| The kernel times each request | A clock that stops while the checker is late would lengthen the limit. `TCP_INFO` says when the request left and the answer came, however late it is read |
+| The checker's loop has a core, and `--jobs` is gone | It competed with the validators just when they were busiest, after a restart |
+| It compares each pair of validators once, and makes no full collection of garbage under load | With ten validators it compared the 49 pairs of each of 120 quorums, fifty times a second |
+| A member at each validator pays through the SDK, in turn and at each healing | Each call has 5 s |
+| The ceiling of a debt falls when a loss is paid | A window of time would have to be 72 s, for `--max-age` and the horizon. But a plan knew of all its legs, so it may have missed only what came after the last of them fell due |
+| The house's 13 accounts are in the general load again, and their nets no longer count towards what a run must reach | They alone met "parts", "sets" and five more of those counts |
+
 ## The twelfth run
 
 **It is complete, and not clean: three runs were inconclusive, and one of them broke P4 when it was repeated.** It was on the release build and the jars that CI had made of cdc0e43, with a fresh seed.
@@ -158,8 +172,7 @@ We have not proved that it would not happen with more cores.
 
 **Its power cuts keep the machine's boot id.** So the file `CLOCK` outlasts them, as it would not outlast a real one.
 
-**A checker that is starved can report a violation.** It gives up on a request 1.5 s after the validator should have answered, whether or not it has read the socket. And it notes the load after every ten sleeps, so when it is late,
-the note that covers a request can come too late to be counted, and the judge takes the machine for idle. We have left that rule as it is, since it errs towards a violation.
+**A pause of the checker's loop can lengthen a time under P4.** That errs towards a violation, which names the pause.
 
 **"P5 refused an envelope that it had taken" also holds twins to their word.** A twin can lose what it has taken, and may then refuse it. That rule too errs towards a violation, and is unchanged.
 

@@ -1,38 +1,64 @@
 """The check from outside tells its own delays from a validator's."""
 
 import asyncio
-import runpy
 import socket
 import time
-from pathlib import Path
-from types import SimpleNamespace
 
 import aiohttp
+import pytest
 
-CHECK = Path(__file__).parent / "outside"
+from outside import deadline
+
+LIMIT_S = 2.0
+ANSWER = b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok"
 
 
-def test_delays_of_the_checker_add_up_during_a_request(monkeypatch):
-    monkeypatch.syspath_prepend(CHECK)
-    net = object.__new__(runpy.run_path(str(CHECK / "outside.py"))["Net"])
-    net.lateness = 0
-    net.o = SimpleNamespace(groups=False)
-    net.note = lambda *_, **__: None
+async def ask(serve, before_writing=lambda: None):
+    """`serve` runs in the checker's loop, so the checker stands still while it sleeps."""
 
-    async def ask_with_slow_turns(url):
-        status = {"health": {"healthy": True}, "oldest": 1}
-        node = SimpleNamespace(
-            url=url, status=status, p=0, life=1, upsets=0, paused=False, unwell=False
-        )
-        async with aiohttp.ClientSession() as net.http:
-            sampling = asyncio.create_task(net.machine())
-            asking = asyncio.create_task(net.ask(node, "read", "latest?", None, headers={}))
-            while not asking.done():
-                time.sleep(0.4)
-                await asyncio.sleep(0)
-            sampling.cancel()
-            return asking.result()
+    def take_request(connection):
+        loop.remove_reader(connection)
+        connection.recv(4096)
+        serve(connection)
 
-    with socket.create_server(("127.0.0.1", 0)) as silent:
-        answer = asyncio.run(ask_with_slow_turns(f"http://127.0.0.1:{silent.getsockname()[1]}"))
-    assert answer["unanswered"] and answer["own_delay"] > 1
+    def accept():
+        connections.append(server.accept()[0])
+        loop.add_reader(connections[0], take_request, connections[0])
+
+    loop, connections = asyncio.get_running_loop(), []
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        loop.add_reader(server, accept)
+        try:
+            async with (
+                aiohttp.ClientSession(connector=deadline.Connector()) as http,
+                deadline.within(LIMIT_S),
+            ):
+                before_writing()
+                async with http.get(f"http://127.0.0.1:{server.getsockname()[1]}") as reply:
+                    return await reply.read()
+        finally:
+            for connection in connections:
+                connection.close()
+
+
+def stand_still():
+    time.sleep(LIMIT_S + 0.1)
+
+
+def test_an_answer_that_came_in_time_counts_however_late_it_is_read():
+    assert asyncio.run(ask(lambda it: (it.send(ANSWER), stand_still()))) == b"ok"
+
+
+def test_the_time_counts_from_when_the_request_was_written():
+    assert asyncio.run(ask(lambda it: it.send(ANSWER), before_writing=stand_still)) == b"ok"
+
+
+def test_a_late_answer_is_late_though_the_checker_was_late_too():
+    with pytest.raises(TimeoutError):
+        asyncio.run(ask(lambda it: (stand_still(), it.send(ANSWER))))
+
+
+@pytest.mark.parametrize("part", [b"", ANSWER[:-1]], ids=["nothing", "a part"])
+def test_less_than_a_whole_answer_is_none(part):
+    with pytest.raises(TimeoutError):
+        asyncio.run(ask(lambda it: it.send(part)))

@@ -13,6 +13,8 @@ to make. Ten of its sleeps of 0.1 s took 4.3 s. A request needs several turns of
 
 The record does not say when that one request was written, so this is an inference. The validator's log has no stall, and it answered other submissions on time.
 
-**Fix.** The checker adds up its delays of over 0.1 s, and a request without an answer carries their sum for its own time. Over a second makes the run inconclusive. It never makes it clean, and no limit has changed.
+**The first fix was an excuse.** The checker added up its delays, and over a second made the run inconclusive. So a validator that really left a request unanswered could hide behind a slow checker.
 
-**Test.** `test_delays_of_the_checker_add_up_during_a_request` in `tests/test_outside_delays.py` has a checker whose turns each take 0.4 s.
+**Fix.** The kernel times each request, from its last byte written to the answer's arrival (`TCP_INFO`), and no load excuses anything. [The check's page](../outside-check.md#the-check-without-excuses) has the rest.
+
+**Tests.** In `tests/test_outside_delays.py` the checker stands still before it writes, before a late answer and after a timely one.

@@ -52,6 +52,10 @@ class Audit:
         for it in stops:
             s.flag("a settler stopped by itself", it)
 
+    def counts(s, id):
+        """The house's nets are alike in every run, so they cannot show that the members' trades got anywhere."""
+        return id not in s.debts or min(s.debts[id].owed)[0] not in gains.ACCOUNTS
+
     def left_behind(s):
         return [id for id, it in s.debts.items() if min(it.owed)[0] in ORDERLY and not it.ended and it.due and it.due["time"] + PATIENCE_MS < s.block["time"]]
 
@@ -78,12 +82,13 @@ class Audit:
                     marks.append((index, *row[:3]))
                 if kind % LINKED == SETTLE and outcome == CODE["settled"]:
                     legs.update(obligation for obligation, _ in row[0])
-                    s.seen["sets"] += len(row[0]) > 1
-                    s.seen["legs that a settler settled"] += len(row[0]) * (e["role"] == "settler")
+                    counted = sum(s.counts(obligation) for obligation, _ in row[0])
+                    s.seen["sets"] += counted > 1
+                    s.seen["legs that a settler settled"] += counted * (e["role"] == "settler")
         told = collections.defaultdict(list)  # what the members were told of one change
         for notice in s.block["notices"]:
             for event in events_of(notice):
-                s.seen[f"event:{event.get('change') or event['end'][0]}"] += 1
+                s.seen[f"event:{event.get('change') or event['end'][0]}"] += "obligation" not in event or s.counts(event["obligation"]["id"])
                 if "obligation" in event:
                     told[2**32 if event["index"] is None else event["index"], event["obligation"]["id"], event["change"]].append((notice[0], event))
                 elif event["end"][0] == "matched" and (it := Dated(*event["instruction"])).side == 0:
@@ -96,7 +101,7 @@ class Audit:
             s.take_marks(marks, index)
             s.change(id, [member for member, _ in events], [event for _, event in events])
         s.take_marks(marks, 2**32)
-        for pair in s.gains.above_their_ceilings([(it["change"], it["obligation"], is_end(it)) for (_, it), *_ in told.values()]):
+        for pair in s.gains.above_their_ceilings(s.block["h"], [(index, change, it["obligation"], is_end(it)) for (index, _, change), ((_, it), *_) in sorted(told.items())]):
             s.object("a gain was paid before a loss", None, debtor=pair[0], creditor=pair[1])
 
     def take_marks(s, marks, last_index):
@@ -113,7 +118,7 @@ class Audit:
             s.object("the two members were not told the same", id)
         if change == "due":
             debt.due = s.block
-            s.seen["nets of several trades"] += events[0]["obligation"]["trades"] > 1
+            s.seen["nets of several trades"] += events[0]["obligation"]["trades"] > 1 and s.counts(id)
         if change == "settled":
             s.move(id, debt, [posting for it in events for posting in it["postings"]], is_end(events[0]))
         if change == "waived" and debt.consents != debt.members() or change == "lapsed" and (not debt.due or s.block["time"] < debt.due["time"] + 90 * DAY):
@@ -138,7 +143,7 @@ class Audit:
         debt.owed.subtract(moved)
         if ends and any(debt.owed.values()):
             s.object("an obligation ended without both members", id)
-        s.seen["parts"] += not ends
+        s.seen["parts"] += not ends and s.counts(id)
         s.seen["orderly trades settled"] += min(debt.owed)[0] in ORDERLY
 
 

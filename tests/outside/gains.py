@@ -24,6 +24,8 @@ class Gains:
     def __init__(s, seen: collections.Counter) -> None:
         s.seen = seen
         s.lopsided = {}  # each as it stands, and its price
+        s.fell_due = {}  # the height, by id
+        s.rises = {}  # of debts other than by a `settle`, by height
         s.ceilings = collections.Counter()
         s.legs = collections.Counter()
 
@@ -36,29 +38,44 @@ class Gains:
             debts[house, member] -= net["cash"] - net["quantity"] * price
         return debts
 
-    def above_their_ceilings(s, changes: list[tuple[str, dict, bool]]) -> list[tuple[int, int]]:
-        """Takes a block's changes, each with its obligation and whether that has ended."""
-        changes = [it for it in changes if it[1]["accounts"][0] == HOUSE]
-        for change, net, ends in changes:
-            if change == "settled" and net["id"] in s.lopsided:
+    def settle(s, legs: list[tuple[dict, bool]]) -> list[tuple[int, int]]:
+        """Gives the debts that it has raised by more than its plan can have missed. That plan knew of all its legs."""
+        before, rounding = s.debts(), collections.Counter()
+        for net, ends in legs:
+            if net["id"] in s.lopsided:
                 s.update(net, ends)
-                s.legs.update([tuple(net["members"]), tuple(net["members"][::-1])])
+                rounding.update([tuple(net["members"]), tuple(net["members"][::-1])])
                 s.seen["lopsided nets settled"] += 1
+        s.legs += rounding
+        known = max(s.fell_due.get(net["id"], 0) for net, _ in legs)
+        missed = sum((rise for height, rise in s.rises.items() if height > known), collections.Counter())
+        return [pair for pair, debt in s.debts().items() if debt > min(s.ceilings[pair] + s.legs[pair], max(0, before[pair]) + missed[pair] + rounding[pair])]
+
+    def above_their_ceilings(s, height: int, changes: list[tuple[int, str, dict, bool]]) -> list[tuple[int, int]]:
+        """Takes a block's changes in their order, each with its index, its obligation and whether that has ended."""
+        changes = [it for it in changes if it[2]["accounts"][0] == HOUSE]
+        settles = collections.defaultdict(list)
+        for index, change, net, ends in changes:
+            if change == "settled":
+                settles[index].append((net, ends))
+        above = [pair for legs in settles.values() for pair in s.settle(legs)]
         before = s.debts()
-        above = [pair for pair, debt in before.items() if debt > s.ceilings[pair] + s.legs[pair]]
-        date = [net for change, net, _ in changes if change == "due"]
+        date = [net for _, change, net, _ in changes if change == "due"]
         for net in date:
+            s.fell_due[net["id"]] = height
             price = price_of(net, date)
             gets, gives = net["cash"], net["quantity"] * (price or 0)
             if (price or not is_exchange(net)) and abs(gets - gives) >= .1 * max(abs(gets), abs(gives)):
                 s.lopsided[net["id"]] = net, price or 0
-        for change, net, _ in changes:
+        for _, change, net, _ in changes:
             if change in ("waived", "lapsed"):
                 s.lopsided.pop(net["id"], None)
         after = s.debts()
         for pair in {*before, *after}:
             s.ceilings[pair] = max(0, s.ceilings[pair] + after[pair] - before[pair])
-        return above if changes else []
+        if rise := after - before:
+            s.rises[height] = rise
+        return above
 
     def update(s, net: dict, ends: bool) -> None:
         _, price = s.lopsided.pop(net["id"])

@@ -2,7 +2,7 @@
 import asyncio
 import struct
 
-import aiohttp
+import deadline
 
 GATHERING_S, MOST, INTERIM, REFUSAL = .1, 256, 0, 2
 gathering, sending = {}, set()
@@ -64,7 +64,7 @@ async def send(http, key, group, headers, seconds, read):
         del gathering[key]
     body = varint(len(group)) + b"".join(item for item, _, _ in group)
     try:
-        async with http.post(key[0], data=body, headers=headers, timeout=aiohttp.ClientTimeout(seconds)) as reply:
+        async with deadline.within(seconds), http.post(key[0], data=body, headers=headers) as reply:
             if reply.status != 200:
                 problem = await reply.read()
                 for answer in unanswered(group):
