@@ -126,6 +126,7 @@ does not have was measured on one of those.
 | [CI in sixteen minutes](ci.md) | Compile first, and then run what waits side by side, each stage on cores of its own. |
 | [The old network](old-network.md) | What release 0.3.0 stored is committed, and opened on the day of its stop and ten years later. |
 | [A review of the fixes since 0.3.0](review-of-0.4.md) | What a reader who wrote none of them tried and found, whether each changed test is as strict, and what the fixes cost. |
+| [Contradictions](contradictions.md) | How the 17 contradictions among the documents of 0.4.0 are settled. |
 | [The promises that had given way](weakened-promises.md) | What has become of the 28 places in which the documents had been weakened. |
 | [Checks that can fail](checks-that-can-fail.md) | A small run must get its load through. The lab had lost the proofs that members "never got", and four tests are strict again. |
 | [The check from outside](outside-check.md) | Each run of the check of promises, with its seed and its verdict. |

@@ -518,3 +518,4 @@ The letters of these ids name the part that was being tested.
 | [U10](u10-a-stop-waives-honest-trades.md) | stopping a thief's booking also waives the net's honest trades | open |
 | [U13](u13-refused-and-ordered.md) | After a restart, or once it has its vote back, a validator can order an envelope that it has refused | fixed |
 | [U14](u14-f-falls-in-silence.md) | Two removals in a row lower f without `--allow-lower-f` | fixed |
+| [X2](x2-several-days-limits-at-once.md) | Several days' limits of a mandate can fall due on one date | open |

@@ -185,6 +185,21 @@ fn a_limit_on_another_currency_is_no_licence_to_sell_as_many_shares() {
 }
 
 #[test]
+#[should_panic(expected = "known issue X2")]
+fn a_venue_that_books_makes_a_member_pay_no_more_on_one_day_than_its_mandate_allows() {
+    let mut chain = chain();
+    let limits = MandateLimits { until: None, cash_per_day: Some(5_000), units_per_day: Some(10) };
+    chain.expect(&[20], &[grant(20, limits), appoint(20, true, true)], &[Settled; 2]);
+    let purchase = Booking { settle_at: START + 2 * DAY, ..booking((21, 20), 22, 1, 5_000) };
+    for _ in 0..2 {
+        chain.run(&keys(&[VENUE.0, 21]), &[book(purchase)]);
+        chain.wait(DAY);
+    }
+    chain.expect(&[VENUE.0, 21], &[settle(&[purchase.net()])], &[Settled]);
+    assert_eq!(CASH - chain.balance(20, 0), 5_000, "known issue X2");
+}
+
+#[test]
 fn after_a_theft_a_suspended_member_stops_the_thiefs_trade_and_keeps_its_own() {
     let mut chain = chain();
     chain.expect(&[20], &[name_recovery_key(20, new_key(1))], &[Settled]);
