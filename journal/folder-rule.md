@@ -33,6 +33,37 @@ The choice of a file's time was wrong both ways. A restored folder sent a withdr
 
 The refusal is left out where a new request would change nothing, or each copy of a folder would reject all its waiting requests.
 
+## Lost and old journals
+
+FI37, FI50 and FI58 each guessed from a journal's content whether it stood in for a lost one, and then took over what it found on the ledger. Each guess left a case: FI60, FI70, FI71 and FI72. None could notice an old copy, which looks like any journal.
+Release 0.4.0 promised only that a repeat fails as a duplicate, and that earlier trades are then cancelled by hand.
+
+**The rule: a trade is in doubt unless the journal knows all that the ledger may have of it, and nothing new is signed for a trade in doubt.** `survey.rs` asks the ledger in every run that decides anything. The sides that the journal has not signed are *foreign*, and it records them. `doubt.rs` says what follows, and [the manual](../docs/iso20022.md#after-a-lost-journal) has the table.
+
+1. The ledger keeps each side's `TxId` as its reference. An accepted side is pending, or its end is in a notice. The survey reads both in that order, with f+1 validators, so it misses none.
+2. A foreign `TxId` is signed only with the trade id that it has, which must fail. So no `TxId` is accepted twice, and a new twin skips the foreign numbers.
+3. A correction goes only if its links reach a message that the journal has read, and no `TxId` of its trade is foreign. So the journal has each side that it could double.
+4. The ledger keeps no links, so any foreign side may be the successor of a file that is still there. So all trades of its trade date that began before it was found are in doubt, until the member says otherwise. The finding is recorded after those refusals, so a kill only widens the doubt.
+5. A request changes only a side that the journal has signed. If the notices show a waiver that the journal lacks, the first request may be the old one.
+6. With pruned notices, an open trade shows by its obligation's reference. One that has settled leaves nothing, but none settles before its date. From then on its correction is in doubt. Of identical trades one goes first, and an unexplained duplicate puts the others in doubt.
+
+| Option | Verdict |
+|---|---|
+| Ask the ledger only after a sign of loss | Three tries failed, and an old copy gives no sign |
+| Note the journal's length in the user's state folder | A restored machine has both old, and a new one neither |
+| Never ask, and refuse each link to what the journal has not had accepted | It refuses the correction of every rejected message, and twins are still numbered wrongly |
+| Take foreign sides over | Their links and requests are lost, so their newest message is unknown |
+| Let any foreign side stop the folder | One instruction by hand, or yesterday's folder, would stop a member's day |
+| Ask always, and doubt by trade | Chosen |
+
+The argument has premises. An instruction is sent no earlier than the day before its trade date. A successor that the folder no longer has, and that nothing names, has its original's trade date and an unpruned trace. No envelope of the lost journal is still on its way.
+A message that the ledger never accepted leaves no trace at all. A folder with only such a file and no journal is the same as a new one, so no rule can hold that file back.
+
+`ForgetfulDay` in the random test loses the journal, or puts any earlier copy back, before a fifth of its runs. It archives files, sends late twins, and makes first runs with a wrong key. The code before this rule fails it within the three days that CI plays.
+
+With `tests/iso_costs.py 30000`, one run each on a busy machine, one more file beside 30,000 pending sides took 0.6 s before and after. Asking to cancel 3,000 of 30,000 matched trades took 2.7 s in place of 1.5.
+Every folder now needs the addresses of f+1 validators, and a correction that overtakes its original needs `--again`.
+
 ## Wrong guesses
 
 - The first draft let a correction amend only a side that it names itself. With two corrections in one run, the first was superseded and the second refused, so the wrong terms stayed live. Reading found that, and the random test did not. A correction now amends through any chain of links.

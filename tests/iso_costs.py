@@ -37,6 +37,8 @@ def day(desk: Desk, postgres: readers.Postgres, count: int) -> None:
     export, advices = f"export --once {seller.books}", seller.writing("advices")
     timed(desk, "instruct", seller.sending)
     timed(desk, "the same folder again", seller.sending)
+    seller.instruct("S-0", "DELI", buyer, 1, 1, file="copy")
+    timed(desk, "one more file", seller.sending)
     timed(desk, "export", export)
     timed(desk, "advise: unmatched", advices)
     timed(desk, "match", buyer.sending)

@@ -197,12 +197,13 @@ def test_a_correction_is_sent_in_place_of_its_original_in_any_order(pair, files,
     seller, _ = pair
     sell(*pair, "B", cash=900, link="A", file=files[1])
     if comes_late:
-        seller.send()
-        (seller.inbox / f"{files[1]}.xml").unlink()
+        assert "has read no instruction" in seller.desk.complaint(seller.sending, 3)
     sell(*pair, "A", file=files[0])
     for options in ("", "--again"):
         assert seller.send(options, 3)[files[0]] == "refused"
-        assert pending(seller) == ["B"]
+        assert pending(seller) == ([] if comes_late and not options else ["B"])
+    (seller.inbox / f"{files[1]}.xml").unlink()
+    assert seller.send("--again", 3) == {files[0]: "refused"}
 
 
 def test_a_correction_of_a_live_trade_waits_until_a_request_has_cancelled_that(pair):
@@ -218,14 +219,15 @@ def test_a_correction_of_a_live_trade_waits_until_a_request_has_cancelled_that(p
 
 def test_two_instructions_that_only_their_names_could_rank_are_both_refused(desk, pair):
     seller, _ = pair
+    sell(*pair, "B")
     for cash in (1, 2):
         sell(*pair, "A", cash=cash, file=f"A{cash}")
         sell(*pair, f"B{cash}", cash=cash, link="B")
         sell(*pair, f"C{cash}", cash=cash, common_id="C")
     assert "refused A1.xml: A2.xml has another" in desk.complaint(seller.sending, 3)
     assert pending(seller) == []
-    for trade in "ABC":
-        (seller.inbox / f"{trade}1.xml").unlink()
+    for file in "A1", "B", "B1", "C1":
+        (seller.inbox / f"{file}.xml").unlink()
     seller.send("--again")
     assert pending(seller) == ["A", "B2", "C2"]
 

@@ -9,8 +9,10 @@
    gets no accepted `TxId` rejected.
 7. Instructions that are not ambiguous all go, identical ones too.
 8. A journal that release 0.4.0 has finished sends nothing.
+9. However often the journal is lost or put back and files are archived, 1 and 4 hold, the ledger
+   accepts no `TxId` twice, only a new request changes a live side, and new trades go.
 
-`FOLDER_SEED` names the first of other seeds.
+`FOLDER_SEED` names the first of other seeds, and `FORGETFUL_DAYS` may be from 3 to 36.
 """
 
 import collections
@@ -29,6 +31,7 @@ from iso import APPLE
 from test_old_journals import desk, old_release  # noqa: F401
 
 FIRST_SEED = int(os.environ.get("FOLDER_SEED", 0))
+FORGETFUL_DAYS = int(os.environ.get("FORGETFUL_DAYS", 3))
 STEPS = 25
 ACCEPTED = {"pending", "matched", "settled"}
 
@@ -65,6 +68,8 @@ class Trade:
 
 
 class Day:
+    DEEDS = "new new correct correct cancel cancel resend resend mend copy remove freeze"
+
     def __init__(self, pair, seed, naming):
         self.seller, self.buyer = self.pair = pair
         self.desk, self.inbox = self.seller.desk, self.seller.inbox
@@ -111,8 +116,7 @@ class Day:
             self.instruct(self.trades[-1])
 
     def act(self):
-        deeds = "new new correct correct cancel cancel resend resend mend copy remove freeze"
-        deed = self.chance.choice([*deeds.split(), "garble", "archive", "restore"])
+        deed = self.chance.choice([*self.DEEDS.split(), "garble", "archive", "restore"])
         trade = self.chance.choice(self.trades[-3:] or [None])
         if deed == "freeze":
             self.is_frozen = not self.is_frozen
@@ -363,6 +367,76 @@ class Day:
                 it.is_copied = False
 
 
+class ForgetfulDay(Day):
+    """It has no resends, since only the journal can tell two rejected ones from twins."""
+
+    DEEDS = "new new new correct correct correct cancel cancel mend copy remove remove freeze"
+
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self.journal, self.copies = self.inbox / ".journal", [b""]
+        self.ids = {}
+        """By `TxId`, the trade id that the ledger has accepted."""
+        self.spent = set()
+        """The requests that have had their effect."""
+
+    def begin_a_trade(self):
+        """Some are identical to a trade of an earlier run."""
+        numbers = [it.number for it in self.trades if not it.common_id]
+        if not numbers or self.chance.random() < 0.6:
+            return super().begin_a_trade()
+        self.trades.append(Trade(self.chance.choice(numbers), ""))
+        return self.instruct(self.trades[-1])
+
+    def forget(self):
+        nth = self.chance.choice([0, self.chance.randrange(len(self.copies))])
+        self.journal.write_bytes(self.copies[nth])
+        self.story.append(f"the journal is as after step {nth}")
+        if self.chance.random() < 0.3:
+            self.story.append("run with another member's key")
+            self.finish("--key 1.key")
+
+    def step(self, forgets):
+        known = len(self.trades)
+        options = self.prepare()
+        before = self.live_terms()
+        if forgets:
+            self.forget()
+        self.story.append(f"step {len(self.copies)}: run {options}")
+        self.finish(options)
+        self.copies.append(self.journal.read_bytes())
+        self.check_changes(*before)
+        pending, own = self.pending(), self.live_terms()[1]
+        for reference, side in pending.items():
+            first = self.ids.setdefault(reference, side.instruction.trade)
+            self.require(9, first == side.instruction.trade and reference not in own, reference)
+            self.accepted[reference] = side
+        self.require(9, len(pending) == len(self.desk.client.pending_sides(self.seller.member)))
+        for nth, trade in enumerate(self.trades):
+            sides = {*pending, *own} & {it.reference for it in trade.messages}
+            is_plain = nth >= known and len(trade.messages) == 1 and trade.last.files
+            must_go = is_plain and not (forgets or self.is_frozen)
+            self.require(9, len(sides) == 1 if must_go else len(sides) <= 1, trade, sides)
+            for message in trade.messages:
+                message.is_seen |= bool(message.files)
+        rows = self.signed()
+        self.finish()
+        self.require(9, self.signed() == rows, "a second run has signed")
+
+    def check_changes(self, were_pending, marks_before):
+        pending, own = self.live_terms()
+        ended = (it for it in were_pending if it not in pending)
+        for reference in (*ended, *(it for it, mark in marks_before.items() if own[it] != mark)):
+            trade = self.trade_of(reference)
+            # The request may name an amendment that has come with it.
+            named = (it for it in trade.messages if it.reference == reference or trade.common_id)
+            requests = {it for it in named if it.files and not it.cash} - self.spent
+            is_amended = trade.common_id and any(it.reference in pending for it in trade.messages)
+            self.require(9, requests or is_amended, reference, "was given up unasked")
+            self.require(9, marks_before.get(reference) != t.Mark.STOPPED, "a stop was lifted")
+            self.spent |= {it for it in requests if it.reference == reference}
+
+
 def test_a_folder_that_is_worked_at_random_signs_only_what_is_meant(desk):  # noqa: F811
     def play(nth):
         """Two days in turn have one seed. Of every four, the last two have faults."""
@@ -373,8 +447,16 @@ def test_a_folder_that_is_worked_at_random_signs_only_what_is_meant(desk):  # no
             day.step(faults[steps.index(step)] if step in steps else None)
         return day
 
-    with ThreadPoolExecutor(4) as threads:
+    def play_forgetfully(nth):
+        day = ForgetfulDay(offices(desk, 2 * nth + 1, 2 * nth + 2), FIRST_SEED + nth, nth)
+        for _ in range(STEPS):
+            day.step(day.chance.random() < 0.2)
+        return day
+
+    with ThreadPoolExecutor(4) as threads, ThreadPoolExecutor(FORGETFUL_DAYS // 3) as others:
+        forgetful = others.map(play_forgetfully, range(12, 12 + FORGETFUL_DAYS))
         days = list(threads.map(play, range(12)))
+        assert all(day.counts[9] for day in forgetful)
     for one, other in zip(days[::4], days[1::4], strict=True):
         one.require(3, one.live_terms() == other.live_terms(), *other.story)
     counts = sum((day.counts for day in days), collections.Counter())

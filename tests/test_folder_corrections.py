@@ -98,7 +98,7 @@ def test_a_link_to_a_file_whose_txid_cannot_be_read_makes_no_second_trade(pair):
     broken = seller.inbox / "B.xml"
     broken.write_text(broken.read_text().replace("</Document>", ""))
     sell(*pair, "C", cash=900, link="B")
-    assert "may be the unreadable B.xml" in seller.desk.complaint(seller.sending, 3)
+    assert 'has read no instruction "B"' in seller.desk.complaint(seller.sending, 3)
     broken.unlink()
     sell(*pair, "D", cash=900, link="C")
     assert seller.send("--again", 3) == {"A": "pending", "C": "refused", "D": "refused"}
@@ -106,6 +106,33 @@ def test_a_link_to_a_file_whose_txid_cannot_be_read_makes_no_second_trade(pair):
     seller.cancel("A", "DELI")
     seller.send(status=3)
     assert pending(seller) == ["D"]
+
+
+def test_a_link_through_a_refused_link_with_a_position_makes_no_second_trade(pair):
+    seller, _ = pair
+    sell(*pair, "A")
+    sell(*pair, "B", cash=89, link="A")
+    file = seller.inbox / "B.xml"
+    file.write_text(file.read_text().replace("<Lnkgs>", "<Lnkgs><PrcgPos><Cd>AFTE</Cd></PrcgPos>"))
+    seller.send(status=3)
+    file.unlink()
+    sell(*pair, "C", cash=89, link="B")
+    assert "a link with a position" in seller.desk.complaint(seller.sending, 3)
+    assert pending(seller) == ["A"]
+
+
+@pytest.mark.parametrize("has_request", [False, True])
+def test_a_side_that_was_cancelled_by_hand_can_be_corrected(desk, pair, has_request):
+    seller, buyer = pair
+    sell(*pair, "A")
+    seller.send()
+    [side] = eventually(lambda: desk.client.pending_sides(seller.member))
+    members = f"--member {seller.member} --counterparty {buyer.member}"
+    desk.run(f"cancel {members} {side.instruction.trade}")
+    if has_request:
+        seller.cancel("A", "DELI")
+    sell(*pair, "B", 11, link="A")
+    assert seller.send(status=3 * has_request)["B"] == "pending"
 
 
 def test_again_takes_any_later_instruction_for_a_correction_until_it_is_told_otherwise(pair):
@@ -155,8 +182,8 @@ def test_a_refused_correction_stays_refused_after_the_journal_is_lost(pair):
     sell(*pair, "B", cash=89, link="A")
     assert seller.send(status=3) == {"A": "duplicate_instruction", "B": "refused"}
     seller.cancel("A", "DELI")
-    seller.send("--again", 3)
-    assert pending(seller) == ["B", "twin"]
+    assert "cancel it by hand" in seller.desk.complaint(f"{seller.sending} --again", 3)
+    assert pending(seller) == ["A", "twin"]
 
 
 def test_a_stopped_trade_that_the_counterparty_has_ended_can_be_corrected(pair):
@@ -178,10 +205,13 @@ def test_a_trade_that_a_new_journal_has_called_a_duplicate_is_not_doubled(pair, 
     sell(*pair, "B", cash=89, link="A")
     assert seller.send(status=3)["B"] == "refused"
     sale.do("ask")
-    assert (pending(seller), list(marks(seller).values())) == ([], [t.Mark.WAIVED])
+    assert (pending(seller), list(marks(seller).values())) == ([], [t.Mark.NONE])
+    sale.do("stop")
     sale.do("grant")
-    seller.send("--again", 0 if is_archived else 3)
-    assert pending(seller) == ["B"]
+    sell(*pair, "C", cash=89)
+    for options in "", "--again", "--again --uncorrected":
+        seller.send(options, 3)
+        assert pending(seller) == ["C"]
 
 
 def test_a_new_journal_goes_on_looking_after_it_has_repeated_some_trades(pair):

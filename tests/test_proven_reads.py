@@ -122,6 +122,7 @@ UNPROVEN = {
     "rust": "new sign sign_with verifier committee min_height survey status unverified "
     "pending_sides pending_page obligations elsewhere validators sign_with_at sign_as_given "
     "instructions list now sign_at declaration ask_around confirmation resume "
+    "agreed_obligations_of "
     "agreed_obligation agreed_obligations agreed_pending_sides agreed_due agreed_list "
     "fails notices_since agreed_notices_since",
     "python": "open close sign survey instructions pending_sides obligations unverified",

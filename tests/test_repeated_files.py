@@ -1,5 +1,6 @@
 """A bulk file that has been submitted pays nothing under another name, in whole or in part."""
 
+import contextlib
 import shutil
 import subprocess
 
@@ -7,6 +8,7 @@ import pytest
 
 import tallyrun as t
 from desk import open_desk
+from test_old_journals import old_release  # noqa: F401
 
 
 @pytest.fixture(scope="module")
@@ -74,8 +76,11 @@ def test_of_copies_that_are_submitted_at_once_one_is_paid(desk, payroll):
 
 
 @pytest.mark.parametrize(("first", "second"), [((1, 2), (1, 2, 3)), ((1, 2, 3), (1, 2))])
-def test_a_cut_file_and_the_whole_one_pay_no_row_twice(desk, payroll, first, second):
-    desk.run(payroll.write("first.csv", first))
+@pytest.mark.parametrize("is_old", [False, True])
+def test_a_cut_file_and_the_whole_one_pay_no_row_twice(request, payroll, first, second, is_old):
+    desk = payroll.desk
+    with request.getfixturevalue("old_release")() if is_old else contextlib.nullcontext():
+        desk.run(payroll.write("first.csv", first))
     assert "first.csv" in desk.complaint(payroll.write("second.csv", second))
     assert payroll.paid() == 100 * sum(first)
 

@@ -13,3 +13,5 @@ State: fixed
 **Tests.** In `tests/test_folder_corrections.py`, `test_a_link_to_a_file_whose_txid_cannot_be_read_makes_no_second_trade`. It fails without the fix.
 
 **Cost.** In such a folder, the correction of an unreadable original must come without a link, and one that overtakes its original needs `--again`.
+
+**Since then.** [The rule for lost journals](../folder-rule.md#lost-and-old-journals) has replaced this fix.

@@ -16,3 +16,5 @@ Asking for the obligation by its id was the first idea. It misses a trade that h
 **Tests.** In `tests/test_folder_corrections.py`, `test_a_trade_beside_its_request_is_not_called_unsent_after_the_journal_is_lost` and `test_a_refused_correction_stays_refused_after_the_journal_is_lost`. Both fail without the fix.
 
 **Cost.** Such a first run needs f+1 validators, and reads the member's notices since the day before the trade date. It cannot find a matched trade whose notice has been pruned.
+
+**Since then.** [The rule for lost journals](../folder-rule.md#lost-and-old-journals) has replaced this fix. With pruned notices it finds an open trade by its obligation, and says of a settled one that it cannot tell. `tests/test_folder_pruned.py` shows both, and fails without it.

@@ -13,3 +13,5 @@ State: fixed
 **Test.** `test_a_trade_that_a_new_journal_has_called_a_duplicate_is_not_doubled`.
 
 **Cost.** Such a run needs f+1 validators and reads the member's notices. An original whose file had gone before the journal was lost is still unknown.
+
+**Since then.** [The rule for lost journals](../folder-rule.md#lost-and-old-journals) has replaced this fix.

@@ -13,3 +13,5 @@ State: fixed
 **Test.** `test_a_new_journal_goes_on_looking_after_it_has_repeated_some_trades`.
 
 **Cost.** Such a journal reads the ledger in each run that holds an unsent instruction back.
+
+**Since then.** [The rule for lost journals](../folder-rule.md#lost-and-old-journals) has replaced this fix.

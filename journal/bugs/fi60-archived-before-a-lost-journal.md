@@ -1,13 +1,13 @@
 # FI60: after a lost journal, a correction goes beside an original whose file has gone
 
-State: open
+State: fixed
 
 **Who found it.** The tester of the third fixes of files.
 
 **How it showed.** The correction is `pending` while its original is live.
 
-**Cause.** The ledger does not hold the `TxId`, so a new journal can find an original only by its file.
+**Cause.** A new journal looked for an original only by its file.
 
-**Why it is open.** No fix has been tried.
+**Fix.** [The rule for lost journals](../folder-rule.md#lost-and-old-journals). The ledger keeps each `TxId`, as the reference of its side, so no file is needed.
 
-**Test.** [`fi60_archived_before_a_lost_journal.py`](../../tests/known-bugs/fi60_archived_before_a_lost_journal.py), which is expected to fail.
+**Test.** `test_no_correction_goes_beside_an_archived_original` in `tests/test_lost_journals.py`. It fails without the fix.

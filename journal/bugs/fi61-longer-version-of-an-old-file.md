@@ -1,6 +1,6 @@
 # FI61: the whole version of a cut file that 0.4.0 paid is paid in full
 
-State: open
+State: fixed
 
 **Who found it.** The tester of the third fixes of files.
 
@@ -8,6 +8,8 @@ State: open
 
 **Cause.** That release kept no record of a file's first rows.
 
-**Why it is open.** No fix has been tried.
+**Fix.** Its journal has the signed envelopes. A new file is now compared with the first rows that each journal in its folder has signed.
 
-**Test.** [`fi61_longer_version_of_an_old_file.py`](../../tests/known-bugs/fi61_longer_version_of_an_old_file.py), which is expected to fail.
+**Test.** `test_a_cut_file_and_the_whole_one_pay_no_row_twice`, with release 0.4.0 for the first file. It fails without the fix.
+
+**Cost.** A new file reads the first envelope with payments of each journal beside it. From another folder, this is [U7](u7-a-copied-file-pays-again.md).

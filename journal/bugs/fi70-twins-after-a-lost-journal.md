@@ -1,6 +1,6 @@
 # FI70: after a lost journal, identical trades are not compared
 
-State: open
+State: fixed
 
 **Who found it.** The tester of the later fixes of files, clients and the export.
 
@@ -8,6 +8,6 @@ State: open
 
 **Cause.** A new journal looks only for the trade that a request names.
 
-**Why it is open.** No fix has been tried.
+**Fix.** [The rule for lost journals](../folder-rule.md#lost-and-old-journals). Foreign sides count among the twins, so the refusal names the one that the counterparty has given up. That one is then cancelled by hand.
 
-**Test.** [`fi70_twins_after_a_lost_journal.py`](../../tests/known-bugs/fi70_twins_after_a_lost_journal.py), which is expected to fail.
+**Test.** `test_identical_trades_are_not_cancelled_crosswise` in `tests/test_lost_journals.py`. It fails without the fix.

@@ -1,6 +1,6 @@
 # FI71: a new journal whose first run fails sends a correction beside its original
 
-State: open
+State: fixed
 
 **Who found it.** The tester of the later fixes of files, clients and the export.
 
@@ -8,6 +8,6 @@ State: open
 
 **Cause.** `may_replace_a_lost_one` is false once any row is signed, and a refused original is not looked for.
 
-**Why it is open.** No fix has been tried.
+**Fix.** [The rule for lost journals](../folder-rule.md#lost-and-old-journals). Every run asks the ledger, whatever earlier ones have signed.
 
-**Test.** [`fi71_first_run_fails_otherwise.py`](../../tests/known-bugs/fi71_first_run_fails_otherwise.py), which is expected to fail.
+**Test.** `test_doubt_outlasts_a_first_run_that_fails_otherwise` in `tests/test_lost_journals.py`. It fails without the fix.

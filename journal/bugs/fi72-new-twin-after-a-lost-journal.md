@@ -1,6 +1,6 @@
 # FI72: after a lost journal, a new identical trade takes the old one's number
 
-State: open
+State: fixed
 
 **Who found it.** The tester of the later fixes of files, clients and the export.
 
@@ -8,6 +8,6 @@ State: open
 
 **Cause.** Identical trades are numbered by their files' names, and nothing starts a search.
 
-**Why it is open.** No fix has been tried.
+**Fix.** [The rule for lost journals](../folder-rule.md#lost-and-old-journals). T9 repeats its own side, and fails. T10 is refused, since it may be an old file. With `--again --uncorrected` it gets the next free number.
 
-**Test.** [`fi72_new_twin_after_a_lost_journal.py`](../../tests/known-bugs/fi72_new_twin_after_a_lost_journal.py), which is expected to fail.
+**Test.** `test_a_new_identical_trade_is_not_taken_for_an_old_one` in `tests/test_lost_journals.py`. It fails without the fix.

@@ -1,6 +1,6 @@
 # FI73: the correction of a side that was cancelled by hand is refused
 
-State: open
+State: fixed
 
 **Who found it.** The tester of the later fixes of files, clients and the export.
 
@@ -8,6 +8,8 @@ State: open
 
 **Cause.** `end_of` waits for the end of an obligation that never was.
 
-**Why it is open.** No fix has been tried.
+**Fix.** Each run now reads the member's notices first. A side that they show as cancelled or expired holds no correction back, with or without a sese.020.
 
-**Test.** [`fi73_cancelled_by_hand.py`](../../tests/known-bugs/fi73_cancelled_by_hand.py), which is expected to fail.
+**Test.** `test_a_side_that_was_cancelled_by_hand_can_be_corrected`. It fails without the fix.
+
+**Cost.** None. If that notice is pruned, the correction is refused as before, and needs a new `TxId` and no link.

@@ -79,6 +79,32 @@ impl Client {
         Ok(self.agreed_obligations(&[id], within).await?.pop().flatten())
     }
 
+    /// All of a member's obligations, as f+1 validators agree. The list is no older than the
+    /// [present height](Self::present_height), and may have any length. `within` is for each page.
+    pub async fn agreed_obligations_of(
+        &self,
+        member: PartyId,
+        within: Duration,
+    ) -> Result<Vec<ListedObligation>, AgreementError> {
+        let panel = Panel::of(self, within).await?;
+        let height = self.present_height(within).await?;
+        let mut filter = ObligationFilter { member: Some(member), ..ObligationFilter::default() };
+        let mut owed = Vec::new();
+        loop {
+            let ask = |validator| async move {
+                let listed = self.ask_obligations(validator, filter, height).await?;
+                self.have_proven(validator, listed.height).await?;
+                Ok(Page::of(listed.list, ListedObligation::PAGE, |it| it.place))
+            };
+            let Page { entries, end } = panel.agree(ask).await?;
+            owed.extend(entries.into_iter().map(|(_, listed)| listed));
+            filter.after = end;
+            if end.is_none() {
+                return Ok(owed);
+            }
+        }
+    }
+
     /// Those of [`Self::pending_sides`] that are `wanted`, as f+1 validators agree. The list is no older than
     /// the [present height](Self::present_height), and may have any length. `within` is for each page.
     pub async fn agreed_pending_sides(

@@ -56,6 +56,8 @@ pub struct Refusal {
     pub subject: Option<Subject>,
     /// The `TxId`s that it was meant to correct. Its own correction may name only it.
     pub earlier: Vec<Reference>,
+    /// It names an instruction with a position, as a trade of its own would, or a correction by mistake.
+    pub has_unclear_link: bool,
     pub reason: Reason,
 }
 
@@ -71,7 +73,7 @@ impl Reason {
 
 impl From<Reason> for Refusal {
     fn from(reason: Reason) -> Self {
-        Self { subject: None, earlier: Vec::new(), reason }
+        Self { subject: None, earlier: Vec::new(), has_unclear_link: false, reason }
     }
 }
 
@@ -82,7 +84,7 @@ impl Subject {
     }
 
     fn refused(self, reason: Reason) -> Refusal {
-        Refusal { subject: Some(self), earlier: Vec::new(), reason }
+        Refusal { subject: Some(self), earlier: Vec::new(), has_unclear_link: false, reason }
     }
 }
 

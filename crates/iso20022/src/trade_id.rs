@@ -46,6 +46,14 @@ pub fn valid_until(trade_date: Timestamp, settle_at: Timestamp) -> Timestamp {
     (trade_date + ARRIVAL_MS).max(settle_at + RECYCLING_MS)
 }
 
+/// Whether its id has the date, and it has the validity, that a message would give it. An amendment may last longer.
+pub fn may_be_of_a_message(DatedInstruction { instruction, dated }: &DatedInstruction) -> bool {
+    day(&instruction.trade).is_some_and(|day| {
+        day.0 % Timestamp::DAY_MS == 0
+            && (dated.revision > 0 || instruction.valid_until == valid_until(day, dated.settle_at))
+    })
+}
+
 /// Nothing, if the id was derived.
 pub fn common_id(trade: &TradeId) -> Option<&str> {
     let name =

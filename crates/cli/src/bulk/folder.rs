@@ -7,12 +7,13 @@
 mod answers;
 mod book;
 mod cancelling;
+mod doubt;
 mod history;
 mod inbox;
 mod instructing;
 mod intents;
 mod likeness;
-mod lost;
+mod survey;
 mod terms;
 mod tolerance;
 mod twins;
@@ -28,11 +29,12 @@ use serde::Serialize;
 use tallyrun_iso20022::incoming::{Reason, Request};
 use tallyrun_protocol::Digest;
 
-pub(super) use self::history::Message;
+pub(super) use self::{history::Message, survey::Foreign};
 use self::{
     history::{Decision, History, Run},
     inbox::Arrival,
     instructing::{IfBlocked, Instructor},
+    survey::Survey,
     terms::{Due, Terms, Vocabulary},
 };
 use super::{
@@ -156,8 +158,13 @@ async fn take_and_send(
     let (assets, (terms, names, tolerances)) = Assets::naming(session, resolve).await?;
     let vocabulary = &Vocabulary { names, assets };
     let amounts_to_take = tolerance::amounts(&terms, &tolerances, session).await?;
+    let due = undecided(run, &places, &terms, arrivals);
+    let requests = cancelling::references(arrivals, &history, args.again);
+    let survey =
+        &Survey::take((&due, &requests), arrivals, &history, &journal.foreign, session).await?;
+    let are_uncorrected = args.uncorrected;
     let instructor =
-        Instructor { run, session, vocabulary, amounts_to_take, are_uncorrected: args.uncorrected };
+        Instructor { run, session, vocabulary, survey, amounts_to_take, are_uncorrected };
     let instructions = async |if_blocked, arrivals: &[Arrival], journal: &Journal| {
         let due = undecided(run, &places, &terms, arrivals);
         if due.is_empty() {
@@ -166,11 +173,6 @@ async fn take_and_send(
         instructor.decide(&due, arrivals, &History::of(journal), if_blocked).await
     };
 
-    let due = undecided(run, &places, &terms, arrivals);
-    let repeats = lost::repeats(&instructor, &due, arrivals, &history).await?;
-    if let Some(stop) = send(repeats, arrivals, journal, payer).await? {
-        return Ok(Some(stop));
-    }
     let messages = instructions(IfBlocked::Wait, arrivals, journal).await?;
     if args.again {
         journal.failed.iter().try_for_each(Results::remove)?;
@@ -178,10 +180,16 @@ async fn take_and_send(
     if let Some(stop) = send(messages, arrivals, journal, payer).await? {
         return Ok(Some(stop));
     }
+    // Only now, since the files that this run has found must not pass for later ones.
+    let found = survey.news();
+    if !found.is_empty() {
+        journal.record(Event::Found(found))?;
+    }
     for attempt in 0..TRIES_TO_CANCEL {
         let (history, again) = (History::of(journal), args.again && attempt == 0);
         let messages =
-            cancelling::decide(arrivals, &history, (run, again), vocabulary, session).await?;
+            cancelling::decide(arrivals, &history, (run, again), vocabulary, survey, session)
+                .await?;
         if messages.is_empty() {
             break;
         }

@@ -24,7 +24,7 @@ use tallyrun_protocol::{
     Timestamp,
 };
 
-use super::folder::Message;
+use super::folder::{Foreign, Message};
 use crate::files;
 
 pub(crate) const EXTENSION: &str = "journal";
@@ -48,16 +48,22 @@ pub(crate) fn has_begun(path: &Path) -> Result<bool> {
     }
 }
 
-/// Whether `path` is a journal that was begun for a file with this hash, and may have paid.
-pub(crate) fn is_of(path: &Path, network: Digest, file: Digest) -> bool {
-    let first_event = || {
-        let lines = BufReader::new(File::open(path).ok()?);
-        serde_json::Deserializer::from_reader(lines).into_iter().next()?.ok()
-    };
-    path.extension().is_some_and(|extension| extension == EXTENSION)
-        && path.is_file()
-        && matches!(first_event(), Some(Event::Begun { network: theirs, file: begun }) if (theirs, begun) == (network, file))
-        && may_have_paid(&path.with_extension(""))
+/// If `path` is a journal of this network: the hash of its file, and what it has signed.
+pub(crate) fn peek(
+    path: &Path,
+    network: Digest,
+) -> Option<(Digest, impl Iterator<Item = Envelope>)> {
+    if path.extension()? != EXTENSION || !path.is_file() {
+        return None;
+    }
+    let lines = BufReader::new(File::open(path).ok()?);
+    let mut events = serde_json::Deserializer::from_reader(lines).into_iter().map_while(Result::ok);
+    let Event::Begun { network: theirs, file } = events.next()? else { return None };
+    let signed = events.filter_map(|event| match event {
+        Event::Signed(bytes) => Envelope::parse(bytes.into()).ok(),
+        _ => None,
+    });
+    (theirs == network).then_some((file, signed))
 }
 
 /// False only if no run has signed any row of `file`. It also answers for a journal that is held or damaged.
@@ -75,6 +81,7 @@ pub(crate) fn may_have_paid(file: &Path) -> bool {
                 | Event::Taken(_)
                 | Event::Gone(_)
                 | Event::Linked(_)
+                | Event::Found(_)
                 | Event::Dropped)
         )
     })
@@ -111,6 +118,8 @@ pub(crate) enum Event {
     Gone(Vec<usize>),
     /// Nor these. The messages at these places have links, which release 0.4.0 did not record.
     Linked(Vec<(usize, Vec<Reference>)>),
+    /// Nor these. The ledger has these sides, which this journal has not signed.
+    Found(Vec<Foreign>),
     Signed(#[serde(with = "hex")] Vec<u8>),
     Certified(Box<CertifiedResult>),
     Expired(Vec<ExpiryStatement>),
@@ -193,6 +202,7 @@ pub(crate) struct Journal {
     pub messages: Vec<Message>,
     /// How many of them the last line had.
     just_taken: usize,
+    pub foreign: Vec<Foreign>,
     /// The results of the rows from the first on, an envelope at a time.
     pub certified: Vec<CertifiedResult>,
     /// Where among those each round but the first begins, and the failed rows that it leaves out.
@@ -241,6 +251,7 @@ impl Journal {
             later_rounds: Vec::new(),
             messages: Vec::new(),
             just_taken: 0,
+            foreign: Vec::new(),
             confirmed: 0,
             confirmed_in: None,
             in_doubt: VecDeque::new(),
@@ -307,6 +318,7 @@ impl Journal {
             }
             Event::Gone(places) => Message::note_gone(&mut self.messages, &places)?,
             Event::Linked(links) => Message::note_links(&mut self.messages, links)?,
+            Event::Found(sides) => Foreign::append(&mut self.foreign, sides, self.messages.len()),
             Event::Dropped => {
                 let (kept, count) = (self.certified_rows(), self.gap.take().unwrap_or(usize::MAX));
                 Message::drop_rows(&mut self.messages, kept, count);

@@ -12,7 +12,7 @@ use std::{
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
-use tallyrun_protocol::{Digest, Entry};
+use tallyrun_protocol::{Digest, Entry, Envelope};
 
 use super::{journal, spool::Spool};
 use crate::session::Session;
@@ -47,7 +47,7 @@ pub(super) struct Beginning {
 impl Beginning {
     pub(super) fn of(file: &Path, spool: &mut Spool) -> Result<Self> {
         let rows = spool.entries()?.filter(|entry| !entry.as_ref().is_ok_and(is_taken_once));
-        let rows = rows.take(ROWS_COMPARED).map(|entry| Ok(Digest::of("bulk-row", &entry?)));
+        let rows = rows.take(ROWS_COMPARED).map(|entry| Ok(hash_of(&entry?)));
         let path = fs::canonicalize(file)?.display().to_string();
         Ok(Self { path, rows: rows.collect::<Result<_>>()? })
     }
@@ -60,8 +60,19 @@ impl Beginning {
         }
         let neighbours = fs::read_dir(absolute(file)?.with_file_name(""));
         for path in neighbours.into_iter().flatten().flatten().map(|entry| entry.path()) {
-            if journal::is_of(&path, session.network.network, digest) {
-                Err(Repeat(path.with_extension("").display().to_string()))?;
+            let Some((begun_for, signed)) = journal::peek(&path, session.network.network) else {
+                continue;
+            };
+            let file = path.with_extension("");
+            let path = file.display().to_string();
+            if begun_for == digest && journal::may_have_paid(&file) {
+                return Err(Repeat(path).into());
+            }
+            // A later envelope may have the same rows again, if this one has expired.
+            if !self.rows.is_empty()
+                && let Some(rows) = signed.map(|it| first_rows(&it)).find(|rows| !rows.is_empty())
+            {
+                self.check_against(Self { path, rows })?;
             }
         }
         Ok(())
@@ -111,6 +122,15 @@ impl Beginning {
         let differs = self.rows.iter().zip(&earlier.rows).any(|(own, other)| own != other);
         if differs { Ok(()) } else { Err(Repeat(earlier.path)) }
     }
+}
+
+fn first_rows(envelope: &Envelope) -> Vec<Digest> {
+    let rows = envelope.content().entries.iter().filter(|entry| !is_taken_once(entry));
+    rows.take(ROWS_COMPARED).map(hash_of).collect()
+}
+
+fn hash_of(row: &Entry) -> Digest {
+    Digest::of("bulk-row", row)
 }
 
 fn is_taken_once(entry: &Entry) -> bool {

@@ -114,12 +114,15 @@ impl SettlementInstruction {
     pub(super) fn read(mut fields: Fields) -> Result<Self, Refusal> {
         let reference = fields.reference("TxId")?.ok_or_else(|| missing("TxId", "REFE"))?;
         let links = fields.all("Lnkgs/Ref/SctiesSttlmTxId");
-        // One that is to settle with another, or after it, is a trade of its own.
+        // One that is to settle with another, or after it, may be a trade of its own.
         let corrects = fields.peek("Lnkgs/PrcgPos").all(|position| position == "INFO");
-        let links = links.iter().filter(|link| corrects && link.text != "NONREF");
+        let links = links.iter().filter(|link| link.text != "NONREF");
+        let has_unclear_link = !corrects && links.clone().next().is_some();
+        let links = links.filter(|_| corrects);
         let earlier = Vec::from_iter(links.filter_map(|link| link.text.parse().ok()));
         Self::read_the_rest(reference, &earlier, fields).map_err(|reason| Refusal {
             earlier,
+            has_unclear_link,
             ..Subject::Instruction(reference).refused(reason)
         })
     }

@@ -13,6 +13,7 @@ use tallyrun_protocol::{
 use super::{
     history::{History, Message, Run},
     likeness::Particulars,
+    survey::Survey,
 };
 
 /// What the ledger lets a member use once.
@@ -58,8 +59,7 @@ impl Book {
         for (nth, message) in history.messages.iter().enumerate() {
             match (message.subject, message.instruction().zip(message.particulars())) {
                 (Some(Subject::Instruction(reference)), Some((&side, terms))) => {
-                    let failure =
-                        history.outcome(nth).filter(|it| it.is_failure() && !message.was_live);
+                    let failure = history.outcome(nth).filter(|it| it.is_failure());
                     book.enter(reference, Sent { nth, run: message.run(), side, terms, failure });
                 }
                 (Some(Subject::Cancellation(reference)), _)
@@ -143,12 +143,16 @@ impl Book {
         &mut self,
         message: &SettlementInstruction,
         mut side: DatedInstruction,
+        survey: &Survey,
     ) -> DatedInstruction {
         let count = self.counted.entry(slot(&side)).or_default();
         loop {
             side.instruction.trade = trade_id::derived(&side, message.trade_date, *count)
                 .expect("the first id had this date");
-            if !self.holders.contains_key(&slot(&side)) && !self.spent.contains(&slot(&side)) {
+            if !self.holders.contains_key(&slot(&side))
+                && !self.spent.contains(&slot(&side))
+                && !survey.has_id_of(&side.instruction)
+            {
                 return side;
             }
             *count += 1;

@@ -7,13 +7,14 @@ use std::collections::{HashMap, HashSet};
 use anyhow::{Context, Result};
 use tallyrun_iso20022::incoming::{CancellationRequest, Reason, Subject};
 use tallyrun_protocol::{
-    Entry, Instruction, Mark, NewMark, Obligation, Outcome, Transaction, Waiver,
+    Entry, Instruction, Mark, NewMark, Obligation, Outcome, Reference, Transaction, Waiver,
 };
 
 use super::{
     book::Book,
     history::{Decision, History, Message, Run},
     inbox::Arrival,
+    survey::Survey,
     terms::Vocabulary,
     twins,
 };
@@ -25,6 +26,11 @@ pub(super) const CONTRADICTS: &str = "NRGM";
 pub(super) const MAY_BE_A_COPY: &str = "it has the name and the bytes of an earlier request, and may be a copy \
                                         of that; to cancel the trade, put a request into a file of another name";
 
+const IS_FOREIGN: &str = "that instruction was sent or changed without this journal, as before its loss; unless it \
+                          has ended, cancel it by hand";
+const WAS_WITHDRAWN: &str = "a waiver that this journal lacks has been withdrawn, and this may be its request; to \
+                             cancel the trade, put a request into a file of another name";
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Try {
     /// It is new, or the member has asked for another try.
@@ -35,26 +41,40 @@ enum Try {
     InDoubt,
 }
 
-pub(super) async fn decide(
-    arrivals: &[Arrival],
-    history: &History<'_>,
-    (run, again): (Run, bool),
-    vocabulary: &Vocabulary,
-    session: &Session,
-) -> Result<Vec<Message>> {
+/// The `TxId`s of the requests that are to be decided on.
+pub(super) fn references(arrivals: &[Arrival], history: &History, again: bool) -> Vec<Reference> {
+    due(arrivals, history, again).iter().map(|(_, request, _)| request.reference).collect()
+}
+
+fn due<'a>(
+    arrivals: &'a [Arrival],
+    history: &History,
+    again: bool,
+) -> Vec<(&'a Arrival, &'a CancellationRequest, Try)> {
     let requests = history.messages.iter().enumerate().filter(|(nth, message)| {
         matches!(message.subject, Some(Subject::Cancellation(_))) && history.has_succeeded(*nth)
     });
     let accepted: HashSet<_> = requests.map(|(_, message)| message.identity()).collect();
     let is_retried = |nth: usize| again && !accepted.contains(&history.messages[nth].identity());
-    let due = Vec::from_iter(arrivals.iter().filter_map(|arrival| {
+    Vec::from_iter(arrivals.iter().filter_map(|arrival| {
         let request = arrival.request.as_ref().ok()?.cancellation()?;
         Some((
             arrival,
             request,
             next_try(arrival, history, arrival.latest.is_some_and(is_retried))?,
         ))
-    }));
+    }))
+}
+
+pub(super) async fn decide(
+    arrivals: &[Arrival],
+    history: &History<'_>,
+    (run, again): (Run, bool),
+    vocabulary: &Vocabulary,
+    survey: &Survey,
+    session: &Session,
+) -> Result<Vec<Message>> {
+    let due = due(arrivals, history, again);
     if due.is_empty() {
         return Ok(Vec::new());
     }
@@ -62,7 +82,7 @@ pub(super) async fn decide(
     let targets = Vec::from_iter(due.iter().map(|(arrival, request, next)| {
         let age =
             arrival.latest.filter(|_| *next != Try::InDoubt).map_or(run, |nth| history.age(nth));
-        target(request, age, history, &book, vocabulary)
+        target(request, age, history, &book, survey, vocabulary)
     }));
     let ids = Vec::from_iter(targets.iter().flatten().map(premises::obligation_of));
     let owed = premises::agreed(ids, session).await;
@@ -72,7 +92,14 @@ pub(super) async fn decide(
         let obligation = owed.get(&premises::obligation_of(target.as_ref().ok()?))?;
         (*next != Try::InDoubt).then_some((request.reference, *obligation))
     });
-    let mistaken = twins::mistaken(&Vec::from_iter(waived), &book, session).await?;
+    let mistaken = twins::mistaken(&Vec::from_iter(waived), &book, survey, session).await?;
+    // By `TxId`: the run that saw the first request for it.
+    let mut first_asked = HashMap::new();
+    for message in history.messages.iter().filter(|message| !message.is_dropped()) {
+        if let Some(Subject::Cancellation(reference)) = message.subject {
+            first_asked.entry(reference).or_insert(message.run());
+        }
+    }
 
     let mut messages = Vec::new();
     let mut sent_now = HashMap::new();
@@ -95,20 +122,24 @@ pub(super) async fn decide(
             continue;
         }
         let age = arrival.latest.map_or(run, |nth| history.age(nth));
-        let may_be_old = book.latest(reference).is_some_and(|sent| {
-            history.messages[sent.nth].was_live && age <= history.age(sent.nth)
-        });
+        let is_first = first_asked.get(&reference).is_none_or(|&first| age <= first);
         let decision = match (target, sent_now.get(&reference).copied().or(earlier)) {
             (Err(reason), _) => Decision::Refused(reason),
             (Ok(_), Some(nth)) => Decision::Repeats(nth),
-            (Ok(it), None) if may_be_old && !is_marked(it.member) => {
-                Decision::Refused(Reason::other(
-                    "a journal that was lost has sent that instruction, and perhaps this request; to cancel the \
-                 trade, put a request into a file of another name",
-                ))
-            }
             (Ok(_), None) if mistaken.contains_key(&reference) => {
                 Decision::Refused(mistaken[&reference].clone())
+            }
+            // Where its mark stands already, the ledger says so, and nothing changes.
+            (Ok(it), None) if !is_marked(it.member) && survey.has_id_of(&it) => {
+                Decision::Refused(Reason::other(IS_FOREIGN))
+            }
+            (Ok(it), None)
+                if is_first
+                    && obligation.is_some()
+                    && !is_marked(it.member)
+                    && survey.was_ever_waived(&it) =>
+            {
+                Decision::Refused(Reason::other(WAS_WITHDRAWN))
             }
             (Ok(instruction), None) => {
                 sent_now.insert(reference, history.messages.len() + messages.len());
@@ -140,11 +171,19 @@ fn target(
     age: Run,
     history: &History,
     book: &Book,
+    survey: &Survey,
     vocabulary: &Vocabulary,
 ) -> Result<Instruction, Reason> {
     let sent = book.latest(request.reference);
-    let sent =
-        sent.ok_or_else(|| Reason::new("NRGN", "TxId: this folder has sent no such instruction"))?;
+    let days = Vec::from_iter(sent.map(|sent| sent.terms.trade_date()));
+    let foreign = survey.under(request.reference, &days);
+    let id = sent.map(|sent| premises::obligation_of(&sent.side.instruction));
+    if foreign.iter().any(|foreign| Some(foreign.obligation) != id) {
+        return Err(Reason::other(IS_FOREIGN));
+    }
+    let unknown =
+        "TxId: this folder has sent no such instruction; if the ledger has one, cancel it by hand";
+    let sent = sent.ok_or_else(|| Reason::new("NRGN", unknown))?;
     if age < history.age(sent.nth) {
         let remedy = "to cancel that, put a request into a file of another name";
         let text = format!("it is older than the instruction with this TxId; {remedy}");
@@ -156,6 +195,7 @@ fn target(
         return Err(Reason::new(CONTRADICTS, text));
     }
     match (sent.failure, book.holder(&sent.side)) {
+        (Some(_), _) if !foreign.is_empty() => Ok(sent.side.instruction),
         (Some(outcome), _) => Err(Reason::other(format!(
             "that instruction failed when this folder sent it ({outcome}), and it is not sent again"
         ))),

@@ -32,10 +32,9 @@ pub(crate) struct Message {
     /// The terms of an instruction that was understood, but refused.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) refused_terms: Option<Box<DatedInstruction>>,
-    /// The ledger had this instruction from a journal that was lost, pending or matched. So its row fails, and yet
-    /// it counts as accepted.
+    /// It was refused, and has a link with a position, which may or may not be meant as a correction's.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub(super) was_live: bool,
+    pub(super) has_unclear_link: bool,
     /// The `TxId`s that it corrects.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(super) links: Vec<Reference>,

@@ -40,6 +40,10 @@ impl Arrival {
         }
     }
 
+    pub(super) fn has_unclear_link(&self) -> bool {
+        self.request.as_ref().is_err_and(|refusal| refusal.has_unclear_link)
+    }
+
     /// Or copied, which looks the same.
     pub(super) fn is_rewritten_since(&self, request: &Message) -> bool {
         let taken = SystemTime::UNIX_EPOCH + Duration::from_millis(request.time.0 + 1);
@@ -56,7 +60,7 @@ impl Arrival {
             decision,
             own_cash: None,
             refused_terms: None,
-            was_live: false,
+            has_unclear_link: self.has_unclear_link(),
             links: self.links().into(),
             written: matches!(self.request, Ok(Request::Cancel(_))).then_some(self.written),
             gone_by: None,

@@ -11,27 +11,33 @@ use tallyrun_protocol::{DatedInstruction, Digest, Entry, Outcome, Reference, Tra
 
 use super::{
     book::{Book, Sent, Slot, slot},
+    doubt::{self, Doubts},
     history::{Decision, History, Message, Run},
     inbox::Arrival,
     intents::{Intents, Thread},
     likeness::{Particulars, Retry, Rivals},
+    survey::Survey,
     terms::{Due, Vocabulary},
     waivers::{self, Standing},
 };
 use crate::session::Session;
+
+const TXID_IS_USED: &str = "TxId: an instruction with other terms has had it; use a new one";
 
 /// What stays the same throughout a run.
 pub(super) struct Instructor<'a> {
     pub run: Run,
     pub session: &'a Session,
     pub vocabulary: &'a Vocabulary,
+    pub survey: &'a Survey,
     /// As [`super::tolerance::amounts`] gives them.
     pub amounts_to_take: HashMap<Digest, u64>,
     /// The member says that it has corrected no rejected instruction without a link.
     pub are_uncorrected: bool,
 }
 
-/// What becomes of a correction that would stand beside a live side of its trade.
+/// What becomes of a correction that would stand beside a live side of its trade, and of an instruction that needs the
+/// result of an identical one.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum IfBlocked {
     /// This run's requests to cancel are yet to be sent.
@@ -54,14 +60,6 @@ struct Candidate<'a> {
 }
 
 impl Instructor<'_> {
-    /// Whether one of these would be refused for the sake of another message.
-    pub(super) fn would_hold_back(&self, due: &[Due<'_>], intents: &Intents, book: &Book) -> bool {
-        let mut all = Candidate::all(due, intents, book);
-        all.retain(|it| it.on_the_ledger(book).is_none());
-        all.iter().any(|it| self.unless_newest(it, intents, book).is_some())
-            || !ties(&all, book).is_empty()
-    }
-
     /// A message for each that is due, but for those that wait.
     pub(super) async fn decide(
         &self,
@@ -76,8 +74,11 @@ impl Instructor<'_> {
             due.iter().map(|due| due.terms.as_ref().err().cloned().map(Decision::Refused)),
         );
         let mut left = Candidate::all(due, &intents, &book);
+        let doubts = Doubts::of(self.survey, &intents, &book);
         left.retain(|it| {
-            decisions[it.place] = self.unless_newest(it, &intents, &book);
+            decisions[it.place] = self
+                .if_foreign(it, &book)
+                .or_else(|| self.unless_newest(it, &intents, &book, &doubts));
             decisions[it.place].is_none()
         });
         let ties = ties(&left, &book);
@@ -96,7 +97,16 @@ impl Instructor<'_> {
         let references = live.values().flatten().map(|&(reference, _)| reference);
         let standings = match if_blocked {
             IfBlocked::Wait => HashMap::new(),
-            IfBlocked::Refuse => waivers::standings(references, &book, self.session).await?,
+            IfBlocked::Refuse => {
+                waivers::standings(references, &book, self.survey, self.session).await?
+            }
+        };
+        // Only the ledger's answer to the first of identical trades shows whether pruned ones have used their numbers.
+        let mut numbered = HashSet::new();
+        let mut follows_a_twin = |it: &Candidate| {
+            self.survey.may_miss(Some(it.terms.settle_at()))
+                && !it.terms.has_common_id()
+                && !numbered.insert(it.terms.numbered())
         };
         let mut left = left.iter().peekable();
         let mut messages = Vec::with_capacity(due.len());
@@ -107,6 +117,7 @@ impl Instructor<'_> {
                 match live.get(&it.thread.trade).and_then(|live| it.blocked_by(live, &standings)) {
                     Some(_) if if_blocked == IfBlocked::Wait => None,
                     Some(reason) => Some(Decision::Refused(reason)),
+                    None if if_blocked == IfBlocked::Wait && follows_a_twin(it) => None,
                     None => Some(self.take(it, history.messages.len() + messages.len(), &mut book)),
                 }
             });
@@ -116,12 +127,26 @@ impl Instructor<'_> {
         Ok(messages)
     }
 
+    /// If the ledger has its `TxId` from elsewhere, the ledger itself is to call it a duplicate.
+    fn if_foreign(&self, it: &Candidate, book: &Book) -> Option<Decision> {
+        let reference = it.message.reference;
+        let foreign = self.survey.under(reference, &it.thread.trade_dates());
+        if foreign.is_empty() || book.latest(reference).is_some_and(|sent| sent.failure.is_none()) {
+            return None;
+        }
+        Some(match foreign.iter().find_map(|foreign| doubt::repeat(foreign, it.side)) {
+            Some(side) => row(side, reference),
+            None => Decision::Refused(Reason::new("REFE", TXID_IS_USED)),
+        })
+    }
+
     /// Nothing, if this is what the member wants of its trade, and the ledger does not have it yet.
     fn unless_newest<'a>(
         &self,
         it: &Candidate<'a>,
         intents: &Intents<'a>,
         book: &Book,
+        doubts: &Doubts,
     ) -> Option<Decision> {
         let refused = |code, text: String| Some(Decision::Refused(Reason::new(code, text)));
         let fits = |request: &_| self.vocabulary.contradiction(request, &it.side, None).is_none();
@@ -130,12 +155,18 @@ impl Instructor<'_> {
         let withdrawal = it.thread.withdrawal(it.age, fits).filter(|_| !is_amendment);
         let successor = intents.successor(it.thread, it.age);
         match (it.on_the_ledger(book), successor, withdrawal) {
-            (Some(sent), ..) if sent.terms != it.terms => refused(
-                "REFE",
-                "TxId: an instruction with other terms has had it; use a new one".into(),
-            ),
+            (Some(sent), ..) if sent.terms != it.terms => refused("REFE", TXID_IS_USED.into()),
             (Some(sent), ..) if sent.failure.is_none() || successor.or(withdrawal).is_some() => {
                 Some(Decision::Repeats(sent.nth))
+            }
+            (_, Some(file), _) | (_, _, Some(file)) if doubts.may_have_settled(it.thread) => {
+                refused(
+                    "OTHR",
+                    format!(
+                        "it is held back for {file}, and validators have pruned the notices that would show \
+                     whether it was sent before and has settled; look in your export"
+                    ),
+                )
             }
             (_, Some(file), _) => refused(
                 "REFE",
@@ -151,17 +182,23 @@ impl Instructor<'_> {
                      new TxId"
                 ),
             ),
-            (_, None, None) => {
-                let (unknown, file) = intents.broken_link(it.thread)?;
-                refused(
-                    "INVL",
-                    format!(
-                        "Lnkgs: {unknown:?} may be the unreadable {file}, and so correct another instruction; \
-                         name that one too, or if there is none, use a new TxId and no link"
-                    ),
-                )
-            }
+            (_, None, None) => self.doubt(it, intents, doubts).map(Decision::Refused),
         }
+    }
+
+    fn doubt(&self, it: &Candidate, intents: &Intents, doubts: &Doubts) -> Option<Reason> {
+        let unknown = intents.broken_link(it.thread);
+        let unknown =
+            unknown.map(|other| format!("this journal has read no instruction {other:?}"));
+        let unclear = intents.unclear_link(it.thread).map(|other| {
+            format!("{other:?} has a link with a position, and so may correct another instruction")
+        });
+        let remedy =
+            "use a new TxId, and name the instruction that is live, or none if there is none";
+        let by_link =
+            unknown.or(unclear).map(|it| Reason::new("INVL", format!("Lnkgs: {it}; {remedy}")));
+        let by_rival = || doubts.unless_uncorrected(it.thread).filter(|_| !self.are_uncorrected);
+        doubts.refusal(it.thread, it.terms, it.amends).or(by_link).or_else(by_rival)
     }
 
     fn doubtful_retries(
@@ -212,7 +249,7 @@ impl Instructor<'_> {
             // Another id would double the trade.
             Some(sent) => Ok(sent.side),
             None if it.message.common_id.is_some() => book.with_common_id(it.side, it.amends),
-            None => Ok(book.with_free_id(it.message, it.side)),
+            None => Ok(book.with_free_id(it.message, it.side, self.survey)),
         };
         side.map_or_else(Decision::Refused, |mut side| {
             if let Some(&cash) = self.amounts_to_take.get(&it.side.id()) {
@@ -220,10 +257,13 @@ impl Instructor<'_> {
             }
             let (reference, run) = (it.message.reference, self.run);
             book.enter(reference, Sent { nth, run, side, terms: it.terms, failure: None });
-            let entry = Entry::new(Transaction::InstructDated(side.into()));
-            Decision::Sent(entry.with_reference(reference))
+            row(side, reference)
         })
     }
+}
+
+fn row(side: DatedInstruction, reference: Reference) -> Decision {
+    Decision::Sent(Entry::new(Transaction::InstructDated(side.into())).with_reference(reference))
 }
 
 impl<'a> Candidate<'a> {
@@ -245,7 +285,7 @@ impl<'a> Candidate<'a> {
         Some(Self { place, file: &due.arrival.file, message, side, terms, thread, age, amends })
     }
 
-    /// What the ledger has under its `TxId`. It may have one that it called a duplicate, from a journal that was lost.
+    /// What the ledger has under its `TxId`. It may have one that it called a duplicate, whose notices are pruned.
     fn on_the_ledger(&self, book: &Book) -> Option<Sent> {
         let sent = book.latest(self.message.reference).copied();
         sent.filter(|sent| matches!(sent.failure, None | Some(Outcome::DuplicateInstruction)))

@@ -7,7 +7,7 @@
 use std::collections::{HashMap, HashSet};
 
 use tallyrun_iso20022::incoming::{CancellationRequest, Request, Subject};
-use tallyrun_protocol::{Digest, Reference};
+use tallyrun_protocol::{Digest, Reference, Timestamp};
 
 use super::{
     cancelling::CONTRADICTS,
@@ -23,8 +23,6 @@ pub(super) struct Intents<'a> {
     threads: Vec<Thread<'a>>,
     places: HashMap<Reference, usize>,
     trades: Vec<Trade<'a>>,
-    /// The last file that gave neither a `TxId` nor links.
-    unreadable: Option<&'a str>,
 }
 
 /// All that has been said under one `TxId`, or of it.
@@ -43,6 +41,7 @@ pub(super) struct Thread<'a> {
     /// The file of a correction.
     corrected_in: Option<&'a str>,
     requests: Vec<Withdrawal<'a>>,
+    has_unclear_link: bool,
 }
 
 /// One text of an instruction.
@@ -90,13 +89,13 @@ impl<'a> Intents<'a> {
             match (arrival.subject(), &arrival.request) {
                 (Some(Subject::Instruction(reference)), _) => {
                     intents.link(reference, arrival.links(), file);
+                    intents.thread_mut(reference).has_unclear_link |= arrival.has_unclear_link();
                 }
                 (Some(Subject::Cancellation(reference)), request) if arrival.latest.is_none() => {
                     let unchecked = request.as_ref().ok().and_then(Request::cancellation);
                     let request = Withdrawal { file, age: run, unchecked };
                     intents.thread_mut(reference).requests.push(request);
                 }
-                (None, _) => intents.unreadable = Some(file),
                 _ => {}
             }
         }
@@ -111,14 +110,16 @@ impl<'a> Intents<'a> {
                 (Some(Subject::Instruction(reference)), Decision::Dropped) => {
                     self.thread_mut(reference).first_run.get_or_insert(age);
                 }
-                (Some(Subject::Instruction(reference)), _) => {
+                (Some(Subject::Instruction(reference)), decision) => {
                     let terms = message.particulars();
                     let version = Version { file, content: message.content, age, terms };
                     self.thread_mut(reference).add(version);
                     self.link(reference, &message.links, file);
+                    // Release 0.4.0 recorded only the reason.
+                    self.thread_mut(reference).has_unclear_link |= message.has_unclear_link
+                        || matches!(decision, Decision::Refused(it) if it.text.contains("PrcgPos"));
                 }
-                (None, _) => self.unreadable = Some(file),
-                (_, Decision::Dropped) => {}
+                (None, _) | (_, Decision::Dropped) => {}
                 (_, Decision::Refused(reason)) if reason.code == CONTRADICTS => {}
                 (Some(Subject::Cancellation(reference)), _) => {
                     let request = Withdrawal { file, age, unchecked: None };
@@ -179,17 +180,25 @@ impl<'a> Intents<'a> {
         &self.threads[self.places[&reference]]
     }
 
+    pub(super) fn find(&self, reference: Reference) -> Option<&Thread<'a>> {
+        self.places.get(&reference).map(|&place| &self.threads[place])
+    }
+
     /// Whether it names `original`, or a correction of that.
     pub(super) fn corrects(&self, thread: &Thread, original: Reference) -> bool {
         self.originals(thread).any(|it| it.reference == original)
     }
 
-    /// If its links end only in `TxId`s that no instruction is known to have had: one of those, and a file that may
-    /// have had it.
-    pub(super) fn broken_link(&self, thread: &Thread) -> Option<(Reference, &'a str)> {
-        let file = self.unreadable?;
+    /// If its links end only in `TxId`s that no instruction is known to have had: one of those.
+    pub(super) fn broken_link(&self, thread: &Thread) -> Option<Reference> {
         let ends = Vec::from_iter(self.originals(thread).filter(|it| it.originals.is_empty()));
-        ends.iter().all(|it| it.versions.is_empty()).then_some((ends.first()?.reference, file))
+        ends.iter().all(|it| it.versions.is_empty()).then_some(ends.first()?.reference)
+    }
+
+    /// One that it corrects, of which no version says clearly whether that corrects yet another.
+    pub(super) fn unclear_link(&self, thread: &Thread) -> Option<Reference> {
+        let is_unclear = |it: &&Thread| it.has_unclear_link && it.terms().next().is_none();
+        self.originals(thread).find(is_unclear).map(|it| it.reference)
     }
 
     /// Those that it names, and that those name in turn.
@@ -226,6 +235,15 @@ impl<'a> Thread<'a> {
         let alike = self.versions.iter().find(|it| it.terms.is_some() && it.terms == version.terms);
         version.age = alike.map_or(version.age, |original| original.age);
         self.versions.push(version);
+    }
+
+    /// Of the versions that could be understood.
+    pub(super) fn terms(&self) -> impl Iterator<Item = Particulars> {
+        self.versions.iter().filter_map(|version| version.terms)
+    }
+
+    pub(super) fn trade_dates(&self) -> Vec<Timestamp> {
+        self.terms().map(|terms| terms.trade_date()).collect()
     }
 
     /// Of an instruction that is due.

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, HashMap};
 
 use tallyrun_iso20022::trade_id;
-use tallyrun_protocol::{DatedInstruction, PartyId, Reference, Side};
+use tallyrun_protocol::{DatedInstruction, PartyId, Reference, Side, Timestamp};
 
 use super::{book::Book, history::Run, intents::Intents};
 
@@ -32,11 +32,25 @@ impl Particulars {
             dated.currency.0,
             instruction.cash,
             dated.settle_at.0,
-            instruction.trade.date().map_or(0, |date| date.0),
+            trade_id::day(&instruction.trade).map_or(0, |date| date.0),
             dated.whole.into(),
         ];
         let common_id = trade_id::common_id(&instruction.trade).and_then(|id| id.parse().ok());
         Self { member: Some(instruction.member), numbers, common_id }
+    }
+
+    pub(super) fn member(&self) -> Option<PartyId> {
+        self.member
+    }
+
+    pub(super) fn settle_at(&self) -> Timestamp {
+        let [.., settle_at, _, _] = self.numbers;
+        Timestamp(settle_at)
+    }
+
+    pub(super) fn trade_date(&self) -> Timestamp {
+        let [.., trade_date, _] = self.numbers;
+        Timestamp(trade_date)
     }
 
     pub(super) fn has_common_id(&self) -> bool {

@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use tallyrun_iso20022::incoming::Reason;
 use tallyrun_protocol::{Mark, Obligation, Reference};
 
-use super::book::Book;
+use super::{book::Book, likeness::Particulars, survey::Survey};
 use crate::{premises, session::Session};
 
 /// A refusal for each request that would leave the counterparty's for an identical trade unanswered. `waived` has
@@ -15,6 +15,7 @@ use crate::{premises, session::Session};
 pub(super) async fn mistaken(
     waived: &[(Reference, Obligation)],
     book: &Book,
+    survey: &Survey,
     session: &Session,
 ) -> Result<HashMap<Reference, Reason>> {
     let asked: HashSet<_> = waived.iter().map(|&(reference, _)| reference).collect();
@@ -27,23 +28,27 @@ pub(super) async fn mistaken(
             waiting.entry(sent.terms.numbered()).or_default().push(reference);
         }
     }
-    let twins = Vec::from_iter(book.all().filter(|&(reference, sent)| {
-        waiting.contains_key(&sent.terms.numbered())
-            && !asked.contains(&reference)
-            && book.live(reference).is_some()
+    let own = book.all().filter(|&(reference, sent)| {
+        book.live(reference).is_some() || survey.has_id_of(&sent.side.instruction)
+    });
+    let own = own.map(|(reference, sent)| (reference, sent.side));
+    let foreign = survey.all().filter_map(|it| Some((it.reference, it.side?)));
+    let twins = Vec::from_iter(own.chain(foreign).filter(|(reference, side)| {
+        waiting.contains_key(&Particulars::of(side).numbered()) && !asked.contains(reference)
     }));
-    let ids = twins.iter().map(|(_, sent)| premises::obligation_of(&sent.side.instruction));
+    let ids = twins.iter().map(|(_, side)| premises::obligation_of(&side.instruction));
     let owed = premises::agreed(ids.clone().collect(), session).await;
     let owed = owed.context("cannot find out whether an identical trade is being cancelled")?;
     let mut refusals = HashMap::new();
-    for ((twin, sent), id) in twins.iter().zip(ids) {
-        let counterparty = sent.side.instruction.counterparty;
+    for ((twin, side), id) in twins.iter().zip(ids) {
+        let counterparty = side.instruction.counterparty;
         if owed.get(&id).is_some_and(|owed| premises::mark_of(owed, counterparty) != Mark::None) {
             let reason = Reason::other(format!(
                 "the counterparty has asked to cancel the identical trade {twin:?}, and both would settle; \
                  name that one in place of this, or as well"
             ));
-            let references = waiting.remove(&sent.terms.numbered()).into_iter().flatten();
+            let references =
+                waiting.remove(&Particulars::of(side).numbered()).into_iter().flatten();
             refusals.extend(references.map(|reference| (reference, reason.clone())));
         }
     }

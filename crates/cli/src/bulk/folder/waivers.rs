@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use futures::{StreamExt, stream};
 use tallyrun_protocol::{Change, Event, Instruction, Mark, Reference};
 
-use super::book::Book;
+use super::{book::Book, survey::Survey};
 use crate::{premises, session::Session};
 
 const ENDS_AT_ONCE: usize = 32;
@@ -26,13 +26,17 @@ pub(super) enum Standing {
     Unknown,
 }
 
-/// For those of these `TxId`s that the member has asked the ledger to cancel.
+/// For those of these `TxId`s that have ended unmatched, or that the member has asked the ledger to cancel.
 pub(super) async fn standings(
     references: impl Iterator<Item = Reference>,
     book: &Book,
+    survey: &Survey,
     session: &Session,
 ) -> Result<HashMap<Reference, Standing>> {
-    let asked = references.filter(|&reference| book.is_asked_for(reference));
+    let (ended, others): (Vec<_>, Vec<_>) = references.partition(|&it| {
+        book.latest(it).is_some_and(|sent| survey.has_ended_unmatched(&sent.side))
+    });
+    let asked = others.into_iter().filter(|&reference| book.is_asked_for(reference));
     let asked =
         Vec::from_iter(asked.filter_map(|it| Some((it, book.latest(it)?.side.instruction))));
     let ids = asked.iter().map(|(_, side)| premises::obligation_of(side)).collect();
@@ -47,7 +51,13 @@ pub(super) async fn standings(
         };
         (reference, standing)
     };
-    Ok(stream::iter(asked).map(standing).buffer_unordered(ENDS_AT_ONCE).collect().await)
+    let ended = stream::iter(ended).map(|reference| (reference, Standing::Cancelled));
+    Ok(stream::iter(asked)
+        .map(standing)
+        .buffer_unordered(ENDS_AT_ONCE)
+        .chain(ended)
+        .collect()
+        .await)
 }
 
 async fn end_of(side: &Instruction, session: &Session) -> Option<Standing> {
