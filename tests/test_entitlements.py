@@ -45,7 +45,7 @@ def test_a_dividend_and_a_split_are_paid_once_and_follow_the_open_trades(desk, d
     net = t.Book(seller, buyer, share, 30, t.CASH, 30, desk.date)
     desk.send([net, t.Book(sibling, seller, t.CASH, 10, share, 10, desk.date)], VENUE)
     record_time = desk.client.account(agent).proof.checkpoint.time
-    both = f"entitlements ACME --at {record_time} --from {agent} --postgres {database}"
+    both = f"entitlements ACME --at {record_time} --from {agent} --event Q1 --postgres {database}"
     dividend = f"{both} --rate 0.245 --out dividend"
 
     def refusal(words: str) -> str:

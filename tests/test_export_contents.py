@@ -104,7 +104,8 @@ def test_a_clearing_houses_trades_are_not_read_again_for_each_of_its_nets(desk, 
     ask(books, "ANALYZE")
 
     before = rows_read(books)
-    desk.run(f"entitlements S5 --at {time} --rate 0.01 --from 1 --out dividend --postgres {books}")
+    terms = f"S5 --at {time} --rate 0.01 --from 1 --event Q1"
+    desk.run(f"entitlements {terms} --out dividend --postgres {books}")
     trades = ask(books, "SELECT count(*) FROM obligation_trades WHERE kind = 'book'")
     assert int(trades) == len(bookings)
     assert rows_read(books) - before < 50 * len(bookings)

@@ -225,7 +225,8 @@ def test_a_host_that_hangs_is_left_for_the_next_and_ends_a_reader(desk, books):
     with host_that_can_hang(books) as (host, hung):
         both = books.replace("@", f"@{host},") + IMPATIENT
         time = desk.client.account(0).proof.checkpoint.time
-        dividend = f"entitlements S1 --at {time} --rate 1 --from 0 --out hung --postgres {both}"
+        terms = f"S1 --at {time} --rate 1 --from 0 --event Q1"
+        dividend = f"entitlements {terms} --out hung --postgres {both}"
         with exporting(desk, both) as exporter, contextlib.ExitStack() as lock:
             assert_it_goes_on(desk, books, exporter)
             lock.enter_context(locked(books, "obligation_events"))

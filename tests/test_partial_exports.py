@@ -103,7 +103,7 @@ def test_claims_are_the_same_from_every_export_that_covers_the_record_time(desk,
 
     def dividend(options, folder):
         url = Books(desk, postgres, options).url
-        terms = f"CO10 --at {record_time} --rate 1 --from 0"
+        terms = f"CO10 --at {record_time} --rate 1 --from 0 --event Q1"
         return f"entitlements {terms} --postgres {url} --out {folder}"
 
     def claims(options, folder):

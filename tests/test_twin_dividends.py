@@ -8,7 +8,6 @@ import pytest
 import tallyrun as t
 from desk import ISSUER, VENUE, open_desk
 from devnet import eventually
-from known_issue import KnownIssue
 from readers import Postgres
 from tallyrun._codec import U64, encode
 from tallyrun._hashing import digest
@@ -57,7 +56,7 @@ def company(tmp_path):
 
 def test_a_second_dividend_needs_a_name_and_then_has_its_own_claims(company):
     desk = company.desk
-    desk.run(company.dividend(101, "ordinary"))
+    desk.run(f"{company.dividend(101, 'ordinary')} --same")
     for payer in 101, 104:
         assert "--event" in desk.complaint(company.dividend(payer, "special"))
     assert not (desk.network.folder / "special").exists()
@@ -66,7 +65,9 @@ def test_a_second_dividend_needs_a_name_and_then_has_its_own_claims(company):
     desk.run(f"export --once --postgres {company.books}")
     for payer in 101, 104:
         company.change_machines()
-        assert "paid from account 101" in desk.complaint(company.dividend(payer, "special"))
+        special = company.dividend(payer, "special")
+        assert "--event" in desk.complaint(special)
+        assert "paid from account 101" in desk.complaint(f"{special} --event SPECIAL")
     desk.run(f"{company.dividend(101, 'special')} --event SPECIAL --another")
     company.pay("special")
     assert company.cash() == [2_000_00, 0]
@@ -76,10 +77,10 @@ def test_a_dividend_is_not_written_both_with_and_without_a_name(company):
     desk = company.desk
     named, unnamed = f"{company.dividend(101, 'named')} --event Q1", company.dividend(101, "plain")
     desk.run(f"{company.dividend(101, 'trial')} --event Q1")
-    assert "written with --event Q1" in desk.complaint(unnamed)
+    assert "with --event" in desk.complaint(unnamed)
     assert "written with --event Q1" in desk.complaint(f"{unnamed} --same")
     company.change_machines()
-    desk.run(unnamed)
+    desk.run(f"{unnamed} --same")
     assert "written without a name" in desk.complaint(named)
     company.pay("plain")
     desk.run(f"export --once --postgres {company.books}")
@@ -90,7 +91,7 @@ def test_a_dividend_is_not_written_both_with_and_without_a_name(company):
 
 def test_claims_without_a_name_keep_their_ids_and_are_paid_once(company):
     desk = company.desk
-    desk.run(company.dividend(101, "first"))
+    desk.run(f"{company.dividend(101, 'first')} --same")
     company.pay("first")
     terms = b"".join(encode(it, U64) for it in (company.share, t.CASH, company.time, 100, 1))
     as_in_0_4_0 = digest("claim", digest("distribution", terms) + company.sale.net)
@@ -100,7 +101,7 @@ def test_claims_without_a_name_keep_their_ids_and_are_paid_once(company):
     desk.run(f"export --once --member 2 --postgres {own}")
     desk.run(f"export --once --postgres {company.books}")
     desk.run(company.dividend(101, "first"))
-    desk.run(company.dividend(101, "checked", own))
+    desk.run(f"{company.dividend(101, 'checked', own)} --same")
     desk.run(f"{company.dividend(101, 'again')} --same")
     assert company.claims("checked") == company.claims("again") == company.claims("first")
     for member in 2, 3:
@@ -119,7 +120,7 @@ def test_the_export_shows_a_named_dividend_to_another_machine(company):
         for options in "", "--same", "--event q1":
             company.change_machines()
             refusal = desk.complaint(f"{company.dividend(101, 'twice', books)} {options}")
-            assert "has been sent with an" in refusal
+            assert ("has been sent with an" if options else "with --event") in refusal
     assert not (desk.network.folder / "twice").exists()
     desk.run(f"{company.dividend(101, 'checked', buyers)} --event Q1")
     assert company.claims("checked") == company.claims("named")
@@ -138,13 +139,13 @@ def test_the_export_shows_a_dividend_by_its_last_claim_alone(company):
     assert "has been sent with an" in desk.complaint(f"{company.dividend(101, 'twice')} --event q1")
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="FI36")
 def test_two_unpaid_dividends_from_two_machines_share_no_claim(company):
     desk = company.desk
-    desk.run(company.dividend(101, "ordinary"))
-    special = company.dividend(104, "special")
-    company.change_machines()
-    desk.run(special, [0, 1])
+    for payer, name in (101, "ordinary"), (104, "special"):
+        for options in "", "--another":
+            assert "--event" in desk.complaint(f"{company.dividend(payer, name)} {options}")
+        assert not (desk.network.folder / name).exists()
+        desk.run(f"{company.dividend(payer, name)} --event {name}")
+        company.change_machines()
     [claim] = company.claims("ordinary")
-    if (desk.network.folder / "special").exists() and claim in company.claims("special"):
-        raise KnownIssue
+    assert claim not in company.claims("special")

@@ -41,7 +41,7 @@ const CLAIM_STEM: usize = 21;
 #[derive(clap::Args)]
 #[command(after_help = "Example:
   tallyrun entitlements ACME --at 2027-03-01 --rate 0.245 --from 900 --event Q1 --out dividend
-  tallyrun entitlements ACME --at 2027-03-01 --rate 1/2 --in ACME --from 900 --out three-for-two
+  tallyrun entitlements ACME --at 2027-03-01 --rate 1/2 --in ACME --from 900 --event SPLIT --out three-for-two
   tallyrun submit dividend/payments.csv --key agent.key")]
 pub(crate) struct Args {
     /// What is held: a symbol, or an id such as id:7
@@ -59,7 +59,7 @@ pub(crate) struct Args {
     #[arg(long, value_name = "ACCOUNT")]
     from: AccountId,
     /// The issuer's name for it, which tells it from another with the same time and rate. Whoever works out the
-    /// same claims must give the same name
+    /// same claims must give the same name. Only one that was begun without a name needs none
     #[arg(long, value_name = "NAME", value_parser = NonEmptyStringValueParser::new())]
     event: Option<String>,
     /// It has no name, and is the one that was written or paid before. Its payments must not be sent again
@@ -144,7 +144,7 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<Exit> {
         ensure!(assets.get(asset).is_some(), "no asset has the id {asset}; see `tallyrun assets`");
     }
     let payer = session.account(args.from).await?.state.account;
-    let payer = payer.with_context(|| format!("there is no account {}", args.from))?.member;
+    ensure!(payer.is_some(), "there is no account {}", args.from);
     let record_time = args.at.end();
     let database = args.postgres.database()?;
     let export = database.read(&session.client, None, session.timeout).await?;
@@ -174,7 +174,13 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<Exit> {
     let claims = distribution.claim(&register.debts, &session).await?;
     let has_begun = distribution.has_begun_in(&args.out)?;
     let stems = distribution.stems(&register.debts);
-    let dividend = Dividend { id: terms, stems, from: args.from, payer, folder: &args.out };
+    let dividend = Dividend { id: terms, stems };
+    ensure!(
+        args.event.is_some() || has_begun || args.same,
+        "give the issuer's name for this dividend or split with --event, or it would share its claims with \
+         any other of this time and rate. If it was begun without a name, give its folder as --out; or give \
+         --same, and do not send its payments again"
+    );
     if !(has_begun || args.another)
         && let Some(other) =
             dividend.namesake(args.event.as_deref(), &export, session.memory).await?
@@ -184,18 +190,7 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<Exit> {
              that way, or all of it would be paid twice. If it is another, give --another"
         );
     }
-    if let Some(event) = &args.event {
-        dividend.remember_name(event, session.memory)?;
-    } else {
-        let twin = dividend.twin(&export, session.memory).await?;
-        if let Some(twin) = twin.filter(|_| claims > 0 && !has_begun && !args.same) {
-            bail!(
-                "a dividend or split with this time and rate {twin}, and this one would share its claims. \
-                 If it is another, give --another and an --event. If it is the same, give --same, and do \
-                 not send its payments again"
-            );
-        }
-    }
+    dividend.remember(args.event.as_deref(), session.memory)?;
     let part = export.member;
     export.close().await;
     let paths = distribution.write(&args.out)?;

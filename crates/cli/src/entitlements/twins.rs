@@ -1,27 +1,19 @@
-//! Looks for an earlier dividend or split with the same id.
+//! Looks for an earlier dividend or split with the same assets, record time and rate.
 //!
-//! The id of one without a name comes from its assets, its record time and its rate, so that each member arrives at
-//! it alone. The ledger takes a claim's id once, so a second dividend with those terms would pay no claims.
 //! A name changes the end of each reference, so one dividend that is worked out under two names, or also under
 //! none, would be paid twice. The export shows that by the references' beginnings.
-
-use std::path::{Path, absolute};
 
 use anyhow::Result;
 use serde::Deserialize;
 use tallyrun_export::Reading;
-use tallyrun_protocol::{AccountId, Digest, PartyId};
+use tallyrun_protocol::{AccountId, Digest};
 
 use crate::memory;
 
 /// As it is without a name.
-pub(super) struct Dividend<'a> {
+pub(super) struct Dividend {
     pub id: Digest,
     pub stems: Stems,
-    pub from: AccountId,
-    /// The member whose account that is.
-    pub payer: PartyId,
-    pub folder: &'a Path,
 }
 
 /// How references begin, whatever the name.
@@ -48,24 +40,7 @@ struct Payment {
     from_account: AccountId,
 }
 
-#[derive(Deserialize)]
-struct Schema {
-    name: String,
-}
-
-impl Dividend<'_> {
-    /// Remembers this one for the user's later commands, and says what points to an earlier one, if anything does.
-    pub(super) async fn twin(
-        &self,
-        export: &Reading,
-        memory: memory::Folder,
-    ) -> Result<Option<String>> {
-        let written = self.written_before(export, memory).await?;
-        // Another member, which cannot pay from that account, checks what it has been paid from there.
-        let is_a_check = export.member.is_some_and(|member| member != self.payer);
-        Ok(self.paid_before(export, is_a_check.then_some(self.from)).await?.or(written))
-    }
-
+impl Dividend {
     /// What points to one with these terms whose name, or lack of one, differs from `event`.
     pub(super) async fn namesake(
         &self,
@@ -79,8 +54,8 @@ impl Dividend<'_> {
         }
         if event.is_some() {
             let written =
-                memory.given(&format!("{}.payer", self.id))?.map(|_| "has been written".into());
-            if let Some(found) = self.paid_before(export, None).await?.or(written) {
+                memory.given(&format!("{}.unnamed", self.id))?.map(|_| "has been written".into());
+            if let Some(found) = self.paid_before(export).await?.or(written) {
                 return Ok(Some(format!("{found} without a name")));
             }
         }
@@ -109,41 +84,20 @@ impl Dividend<'_> {
         Ok(None)
     }
 
-    pub(super) fn remember_name(&self, event: &str, memory: memory::Folder) -> Result<()> {
-        memory.first(&format!("{}.event", self.id), event).map(drop)
+    /// For the user's later commands.
+    pub(super) fn remember(&self, event: Option<&str>, memory: memory::Folder) -> Result<()> {
+        let kind = if event.is_some() { "event" } else { "unnamed" };
+        memory.first(&format!("{}.{kind}", self.id), event.unwrap_or_default()).map(drop)
     }
 
-    async fn written_before(
-        &self,
-        export: &Reading,
-        memory: memory::Folder,
-    ) -> Result<Option<String>> {
-        let from = self.from.to_string();
-        let first = memory.first(&format!("{}.payer", self.id), &from)?;
-        if first != from {
-            return Ok(Some(format!("has been written for the paying account {first}")));
-        }
-        // To work it out from another export is how one checks it.
-        let query = "SELECT current_database() || '.' || current_schema() AS name";
-        let Schema { name } = export.rows(query).await?.remove(0);
-        let source = Digest::of("export", &(self.id, name, export.member, export.opening.height));
-        let folder = absolute(self.folder)?.components().as_path().display().to_string();
-        let first = memory.first(&format!("{source}.folder"), &folder)?;
-        Ok((first != folder).then(|| format!("has been written to {first}")))
-    }
-
-    async fn paid_before(
-        &self,
-        export: &Reading,
-        except_from: Option<AccountId>,
-    ) -> Result<Option<String>> {
+    /// Without a name.
+    async fn paid_before(&self, export: &Reading) -> Result<Option<String>> {
         let query = format!(
             "SELECT DISTINCT from_account FROM transactions
              WHERE reference = '{}' AND kind = 'transfer' AND outcome = 'settled' ORDER BY 1",
             self.stems.payment
         );
         let payments = export.rows::<Payment>(&query).await?;
-        let twin = payments.iter().find(|paid| Some(paid.from_account) != except_from);
-        Ok(twin.map(|paid| format!("has been paid from account {}", paid.from_account)))
+        Ok(payments.first().map(|paid| format!("has been paid from account {}", paid.from_account)))
     }
 }
