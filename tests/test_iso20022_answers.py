@@ -61,11 +61,14 @@ def test_statements_have_a_security_whose_ticker_is_a_currencys_code(desk, postg
         desk.run(f"upkeep issue 500 {symbol} --to {account}")
     books = Books(desk, postgres)
     (tmp_path / "names.csv").write_text(
-        "kind,name,ledger\nsecurity,DE000BAY0017,TOP\ncurrency,CHF,CHF\n"
+        "kind,name,ledger\nsecurity,DE000BAY0017,TOP\ncurrency,CHF,CHF\ncurrency,EUR,EUR\n"
     )
     stating = f"iso statements --member 5 --account {account} --postgres {books.url}"
-    desk.run(f"{stating} --out {tmp_path}/plain")
-    assert texts(tmp_path / "plain", "FinInstrmId/OthrId/Id") == [["AMD", "ALL", "CHF"]] * 2
+    assert "`security,TOP,TOP`" in desk.complaint(f"{stating} --out {tmp_path}/plain")
+    assert list(tmp_path.glob("plain/*.xml")) == []
+    (tmp_path / "kinds.csv").write_text("kind,name,ledger\nsecurity,TOP,TOP\ncurrency,EUR,EUR\n")
+    desk.run(f"{stating} --out {tmp_path}/plain --names {tmp_path}/kinds.csv")
+    assert texts(tmp_path / "plain", "FinInstrmId/OthrId/Id") == [["AMD", "ALL", "TOP", "CHF"]] * 2
     desk.run(f"{stating} --out {tmp_path}/named --names {tmp_path}/names.csv")
     assert texts(tmp_path / "named", "FinInstrmId/OthrId/Id") == [["AMD", "ALL"]] * 2
     assert texts(tmp_path / "named", "FinInstrmId/ISIN") == [["DE000BAY0017"]] * 2

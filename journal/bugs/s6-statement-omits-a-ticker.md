@@ -13,4 +13,6 @@ Going by whether the member has ever paid in an asset would change a statement f
 
 **Tests.** In `tests/test_iso20022_answers.py`, `test_statements_have_a_security_whose_ticker_is_a_currencys_code`. It fails without the fix.
 
-**Cost.** A currency with unusual decimals needs a row `currency` among the names. A security with both the code and the decimals of a currency cannot be told from it, and still needs its row `security`.
+**The rest.** A security with both the code and the decimals of a currency was still left out. The command now refuses until the table of names says which such an asset is.
+
+**Cost.** Each currency but asset 0 needs a row `currency` among the names.

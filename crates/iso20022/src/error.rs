@@ -25,6 +25,11 @@ pub enum Error {
     BeginsLate { opening: Height, lacks: Vec<String> },
     #[error("{0}")]
     Period(String),
+    #[error(
+        "{0} has the code and the decimals of a currency, but may be a security, which a complete statement \
+         must have. Give --names a table with the row `currency,{0},{0}` or `security,{0},{0}`"
+    )]
+    MayBeCash(String),
     #[error("account {0} is not one of the member's")]
     Account(AccountId),
 }

@@ -50,14 +50,12 @@ pub(crate) fn read(path: Option<&Path>, assets: &Assets) -> Result<Names> {
                 Ok(())
             }
             kind @ (Kind::Security | Kind::Bond) => {
+                let symbol = cells.required::<Symbol>("ledger")?.to_string();
                 ensure!(
-                    is_isin(&name),
+                    is_isin(&name) || name == symbol,
                     "name: `{name}` has a wrong form or check digit for an ISIN"
                 );
-                let asset = assets
-                    .unit(&cells.required::<Symbol>("ledger")?.to_string())
-                    .context("ledger")?
-                    .asset;
+                let asset = assets.unit(&symbol).context("ledger")?.asset;
                 let added = names.securities.add(&name, asset);
                 if kind == Kind::Bond { added.and(names.bonds.add(&name, asset)) } else { added }
             }

@@ -93,15 +93,21 @@ impl<'a> Directory<'a> {
         Decimal { whole, fraction }
     }
 
-    /// The ledger does not say what an asset is, and a ticker such as `AMD` can be a currency's code. So unless the
-    /// member has said which it is, a currency must also have that one's decimals.
     pub(super) fn is_security(&self, asset: AssetId) -> bool {
+        let is_currency = asset == AssetId::CASH || self.names.currencies.contains(&asset);
+        !is_currency || self.names.securities.name(asset).is_some()
+    }
+
+    /// The ledger does not say what an asset is, and a ticker such as `AMD` can be a currency's code. If it has that
+    /// one's decimals too, the member must say which it is.
+    pub(super) fn check_kind(&self, asset: AssetId) -> Result<(), Error> {
         let Listing { symbol, decimals, .. } = self.listing(asset);
         let usual_decimals = Currency::from_code(&symbol).and_then(|currency| currency.exponent());
-        let is_currency = asset == AssetId::CASH
-            || self.names.currencies.contains(&asset)
-            || usual_decimals.map(usize::from) == Some(decimals);
-        !is_currency || self.names.securities.name(asset).is_some()
+        let is_declared = !self.is_security(asset) || self.names.securities.name(asset).is_some();
+        match is_declared || usual_decimals.map(usize::from) != Some(decimals) {
+            true => Ok(()),
+            false => Err(Error::MayBeCash(symbol)),
+        }
     }
 
     /// A bare date means the network's time on it. Any other time may be on another day where the member is.

@@ -1,6 +1,6 @@
 //! semt.002 and semt.017: an account's securities at a time, and their postings up to it.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use serde::Deserialize;
 use tallyrun_protocol::{AccountId, AssetId, Digest, Height, Reference, Side, Timestamp, TradeId};
@@ -86,6 +86,9 @@ impl Source<'_> {
         own.retain(|account| accounts.is_empty() || accounts.contains(account));
         for some in own.chunks(ACCOUNTS_AT_ONCE) {
             let (holdings, postings) = self.books(some, from, until).await?;
+            let assets =
+                holdings.iter().map(|it| it.asset).chain(postings.iter().map(|it| it.asset));
+            BTreeSet::from_iter(assets).into_iter().try_for_each(|it| directory.check_kind(it))?;
             let mut holdings = &holdings[..];
             let mut postings = &postings[..];
             for &account in some {
