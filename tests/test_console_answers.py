@@ -12,7 +12,6 @@ from playwright.sync_api import expect
 import tallyrun as t
 from desk import ISSUER, VENUE, Desk, in_seconds, open_desk
 from devnet import PATIENCE, eventually
-from known_issue import KnownIssue
 from test_console import expect_diagnosis, look_up
 from test_member_page import rows, sides
 
@@ -158,12 +157,8 @@ def test_a_trade_that_settles_while_the_page_reads_shows_no_lack(desk, page):
     assert "lack" not in rows(page, "fails").inner_text()
 
 
-IN_EVERY_READING = pytest.mark.xfail(strict=True, raises=KnownIssue, reason="CN31")
-
-
 @pytest.mark.parametrize(
-    ("member", "is_due", "readings"),
-    [(86, True, 3), (87, False, 1), pytest.param(88, False, 3, marks=IN_EVERY_READING)],
+    ("member", "is_due", "readings"), [(86, True, 3), (87, False, 1), (88, False, 3)]
 )
 def test_nor_does_one_that_has_matched_meanwhile_with_its_cover(
     desk, page, member, is_due, readings
@@ -193,8 +188,8 @@ def test_nor_does_one_that_has_matched_meanwhile_with_its_cover(
     page.route(f"**/v1/accounts/{ours[1]}?*", trade_first, times=readings)
     page.goto(f"{desk.network.urls[0]}/member.html?member={member}")
     expect(page.locator("#fails")).to_contain_text("OWED")
-    if needs := rows(page, "funding").all_inner_texts():
-        raise KnownIssue(needs)
+    assert rows(page, "funding").all_inner_texts() == []
+    assert ("more may be needed" in page.locator("#funding").inner_text()) == (not is_due)
 
 
 def test_a_member_with_long_lists_is_told_of_news_and_of_a_dead_validator(desk, page):

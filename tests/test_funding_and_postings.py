@@ -1,6 +1,7 @@
 """What a member is told that it needs, and what it is told that it was paid."""
 
 import contextlib
+import itertools
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -11,6 +12,7 @@ from desk import ISSUER, VENUE, in_seconds, open_desk
 from devnet import eventually
 from folders import offices
 from iso import APPLE, NEXT_WEEK
+from overtaking import overtaken
 
 
 @pytest.fixture(scope="module")
@@ -55,6 +57,38 @@ def test_funding_names_the_same_need_while_trades_settle(desk):
             funding = desk.json(f"obligations {seller.member} --funding")["funding"]
             assert [it["needs"] for it in funding] == ["0", "1"]
         settling.result()
+
+
+@pytest.mark.parametrize("lack", [0, 7])
+def test_trades_that_match_during_every_reading_feign_no_need(desk, lack):
+    ours, theirs = offices(desk, 20 + lack, 21 + lack)
+    desk.fund({(ours.account, 5): 1_000 - lack})
+    numbers, now, tomorrow = itertools.count(), in_seconds(0), in_seconds(86_400)
+
+    def match(seller, buyer, quantity, date):
+        terms = (5, quantity, 0, trade := f"T{next(numbers)}@{desk.date}", desk.date)
+        both = [(seller, t.Side.DELIVER, buyer), (buyer, t.Side.RECEIVE, seller)]
+        sides = [
+            t.Instruction(own.member, side, own.account, other.member, *terms).dated(date)
+            for own, side, other in both
+        ]
+        desk.send(sides, seller.member, buyer.member)
+        return t.Obligation.id_of_trade((seller.member, buyer.member), trade)
+
+    def buy_and_sell():
+        purchases.append(match(theirs, ours, 10, tomorrow))
+        sale = match(ours, theirs, 10, now)
+        eventually(lambda: sale in [it.id for it in desk.owed(ours.member, due=True)])
+        return desk.send([t.Settle((t.Leg(sale),))], VENUE)[0].height
+
+    purchases = []
+    match(ours, theirs, 1_000, now)
+    with overtaken(desk, f"/v1/accounts/{ours.account}?", buy_and_sell) as network:
+        answer = desk.json(f"obligations {ours.member} --funding --until {tomorrow} {network}")
+    [needs] = (int(it["needs"]) for it in answer["funding"])
+    # If a second validator is asked for the account, a further purchase counts too.
+    assert needs == lack or (needs == 0 and len(purchases) > 1)
+    assert not answer["exact"]
 
 
 def test_a_statement_names_the_cash_of_a_currency_without_a_code(desk):

@@ -8,8 +8,6 @@ State: fixed
 
 **Cause.** The balance lacked what was sold, and the list what was bought.
 
-**Fix.** The page also sums the obligations that it knows from notices alone, as `--funding` did. That was the first guess, and did not mend the case: an obligation makes no notice until it falls due. So the page and the command also read a new need again, until it is gone or the same, three times at most. [One case remains](cn31-trades-in-every-reading.md).
+**Fix.** The page also sums the obligations that it knows from notices alone, as `--funding` did. That was the first guess, and did not mend the case: an obligation makes no notice until it falls due. So the page and the command also read a new need again, until it is gone or the same, three times at most. That left [one case](cn31-trades-in-every-reading.md), whose fix has replaced those readings.
 
-**Test.** `test_nor_does_one_that_has_matched_meanwhile_with_its_cover` in `tests/test_console_answers.py`, and for the command `a_need_is_read_again_until_it_is_gone_or_the_same`.
-
-**Cost.** With a need, the command reads two or three times, and so does the page when the need changes.
+**Test.** `test_nor_does_one_that_has_matched_meanwhile_with_its_cover` in `tests/test_console_answers.py`, and for the command `test_trades_that_match_during_every_reading_feign_no_need`.

@@ -1,6 +1,6 @@
 # CN31: Trades that match during every reading can feign a need
 
-State: open
+State: fixed
 
 **Found by** the developer who fixed CN30.
 
@@ -8,6 +8,11 @@ State: open
 
 **Cause.** Obligations and balances are of different heights, and no notice tells of a trade that is not yet due.
 
-**What a fix needs.** A validator that gives an account's balances with the sums of its obligations, at one height. To read until nothing moves would never end for a busy member, and to show nothing would hide a true need.
+**Fix.** The list is read again after the balances. A trade that is new in it, or in a later notice, may have matched before or after them, and nothing shows which. What it brings is counted, and what it takes is not. So is the change of a net between the two lists.
+The need that is shown is then the least, and the page and the command say that more may be needed. This replaces the three readings of CN30.
 
-**Test.** The last case of `test_nor_does_one_that_has_matched_meanwhile_with_its_cover` in `tests/test_console_answers.py`, which is expected to fail.
+To read until nothing moves would never end for a busy member. An exact answer needs a validator that gives balances and sums at one height, which would be a new route.
+
+**Tests.** The last case of `test_nor_does_one_that_has_matched_meanwhile_with_its_cover`, and for the command `test_trades_that_match_during_every_reading_feign_no_need`. Both fail without the fix.
+
+**Cost.** The command always reads the list twice, and the page does when it finds a need.

@@ -34,12 +34,12 @@ const pending = (member, whose) =>
     ({ height, index }) => `&height=${height}&index=${index + 1}`,
   );
 
+export const obligationsOf = (member) =>
+  pages(`v1/obligations?member=${member}`, ({ place }) => `&after=${place.time}-${place.height}-${place.index}`);
+
 export async function listsOf(member) {
   const [listed, own, others] = await Promise.all([
-    pages(
-      `v1/obligations?member=${member}`,
-      ({ place }) => `&after=${place.time}-${place.height}-${place.index}`,
-    ),
+    obligationsOf(member),
     pending(member, "own"),
     pending(member, "others"),
   ]);

@@ -1,7 +1,8 @@
 //! What a member's accounts must have for all of its obligations up to a date to settle.
 //!
 //! The list is read before the balances, and trades may settle in between. The member's notices say which have.
-//! A trade that matches in between makes no notice, and can feign a need. So a need is read again.
+//! A trade that matches in between makes no notice, so the list is read once more. Nothing shows whether
+//! such a trade came before the balances. It counts only in the member's favour, and the answer says so.
 
 use std::collections::{BTreeMap, HashMap};
 
@@ -9,7 +10,7 @@ use anyhow::{Context, Result};
 use serde_json::json;
 use tallyrun_client::Listed;
 use tallyrun_protocol::{
-    AccountId, AssetId, Digest, Height, Obligation, PartyId, Timestamp, What,
+    AccountId, AssetId, Change, Digest, Height, Obligation, PartyId, Timestamp, What,
     api::{ListedObligation, ObligationFilter, PartyStatus},
 };
 
@@ -19,8 +20,6 @@ use crate::{
     output::{self, Output, table},
     session::Session,
 };
-
-const MOST_READINGS: usize = 3;
 
 #[derive(Default)]
 struct Sums {
@@ -34,29 +33,15 @@ struct Reading {
     count: usize,
     /// What each gives, gets, has and needs.
     positions: BTreeMap<(AccountId, AssetId), [u128; 4]>,
+    /// Otherwise the needs are the least that there were.
+    is_exact: bool,
 }
 
-impl Reading {
-    fn needs(&self) -> Vec<((AccountId, AssetId), u128)> {
-        let all = self.positions.iter().map(|(&position, &[.., needs])| (position, needs));
-        all.filter(|&(_, needs)| needs > 0).collect()
-    }
-
-    /// The first that has no need or those of the one before, or else the last.
-    async fn confirmed<F: Future<Output = Result<Self>>>(
-        mut read: impl FnMut() -> F,
-    ) -> Result<Self> {
-        let (mut reading, mut earlier) = (read().await?, Vec::new());
-        for _ in 1..MOST_READINGS {
-            let needs = reading.needs();
-            if needs.is_empty() || needs == earlier {
-                break;
-            }
-            earlier = needs;
-            reading = read().await?;
-        }
-        Ok(reading)
-    }
+/// An obligation as it was next seen after the first list, before anything more had settled.
+struct Later {
+    owed: Obligation,
+    /// Unless it is from the second list.
+    noticed_at: Option<Height>,
 }
 
 /// What remained of one obligation, from each of these heights on.
@@ -84,40 +69,71 @@ fn sum<'a>(
     sums
 }
 
+/// Adds what trades would bring that may have matched before an account was read. Returns whether there are none.
+fn add_possible_cover(
+    sums: &mut BTreeMap<(AccountId, AssetId), Sums>,
+    (first, later): (Option<&Obligation>, &Later),
+    heights: &HashMap<AccountId, Height>,
+) -> bool {
+    let mut growth = BTreeMap::<_, i128>::new();
+    for (owed, sign) in first.map(|owed| (owed, -1)).into_iter().chain([(&later.owed, 1)]) {
+        for (side, asset, gain) in owed.gains(owed.remaining()) {
+            let sum = growth.entry((side.account, asset)).or_default();
+            *sum = sum.saturating_add(gain.saturating_mul(sign));
+        }
+    }
+    let is_unsure = |read: &Height| later.noticed_at.is_none_or(|noticed| noticed > *read);
+    growth.retain(|(account, _), gain| *gain != 0 && heights.get(account).is_some_and(is_unsure));
+    for (&position, gain) in growth.iter().filter(|&(_, &gain)| gain > 0) {
+        let Sums { gets, .. } = sums.entry(position).or_default();
+        *gets = gets.saturating_add(gain.unsigned_abs());
+    }
+    growth.is_empty()
+}
+
 async fn count_notices(member: PartyId, session: &Session) -> Result<u64> {
     let parties = session.client.list::<Vec<PartyStatus>>("/v1/parties", session.timeout).await?;
     let party = parties.list.get(member.0 as usize);
     Ok(party.with_context(|| format!("member {member} is not listed"))?.notices)
 }
 
-async fn read(
+/// It may go beyond `until`.
+async fn list(
     mut filter: ObligationFilter,
     until: Timestamp,
     session: &Session,
-) -> Result<Reading> {
+) -> Result<(Height, HashMap<Digest, Obligation>)> {
     let now = session.client.now();
-    let member = filter.member.expect("--funding requires a member");
-    let is_summed = move |owed: &Obligation| {
-        owed.settle_at <= until && filter.due.is_none_or(|due| due == owed.due_since.is_some())
-    };
-    let first_notice = count_notices(member, session).await?;
-    let mut states = HashMap::<Digest, States>::new();
-    let height = loop {
+    let mut all = HashMap::new();
+    loop {
         let Listed { height, list } = super::page(filter, session).await?;
-        let summed = list.iter().map(|listed| listed.obligation).filter(is_summed);
-        states.extend(summed.map(|owed| (owed.id, States::from([(Height(0), Some(owed))]))));
+        all.extend(list.iter().map(|listed| (listed.obligation.id, listed.obligation)));
         filter.after = list.last().map(|last| last.place);
         // A place is later than its date only if the trade matched late, which cannot be in the future.
         let is_past =
             filter.after.is_some_and(|place| place.time > until.max(now + Timestamp::DAY_MS));
         if list.len() < ListedObligation::PAGE || is_past {
-            break height;
+            return Ok((height, all));
         }
+    }
+}
+
+async fn read(filter: ObligationFilter, until: Timestamp, session: &Session) -> Result<Reading> {
+    let member = filter.member.expect("--funding requires a member");
+    let is_summed = move |owed: &Obligation| {
+        owed.settle_at <= until && filter.due.is_none_or(|due| due == owed.due_since.is_some())
     };
+    let first_notice = count_notices(member, session).await?;
+    let (height, mut first) = list(filter, until, session).await?;
+    first.retain(|_, owed| is_summed(owed));
+    let mut states: HashMap<_, _> =
+        first.iter().map(|(&id, &owed)| (id, States::from([(Height(0), Some(owed))]))).collect();
 
     let sides = states.values().flat_map(States::values).flatten().flat_map(Obligation::sides);
     let own = sides.filter(|side| side.member == member).map(|side| side.account);
     let reads = super::read_accounts(own, session).await?;
+    let (_, second) = list(filter, until, session).await?;
+    let mut later = HashMap::new();
     let mut notices = session.client.notices(member, first_notice);
     for _ in first_notice..count_notices(member, session).await? {
         let certified = notices.next(session.timeout).await?;
@@ -126,20 +142,33 @@ async fn read(
                 let is_owed = !change.ends(obligation) && is_summed(obligation);
                 let state = is_owed.then(|| Obligation::clone(obligation));
                 states.entry(obligation.id).or_default().insert(certified.height(), state);
+                let seen = Later {
+                    owed: Obligation::clone(obligation),
+                    noticed_at: Some(certified.height()),
+                };
+                // One whose first notice is of a settlement was due in the first list, and could not grow.
+                later.entry(obligation.id).or_insert((*change != Change::Settled).then_some(seen));
             }
         }
     }
     let count =
         states.values().filter(|it| it.values().next_back().is_some_and(Option::is_some)).count();
     let heights = reads.iter().map(|read| (read.state.id, read.height())).collect();
-    let sums = sum(states.values(), &heights);
+    let mut sums = sum(states.values(), &heights);
+    for (id, owed) in second {
+        later.entry(id).or_insert(Some(Later { owed, noticed_at: None }));
+    }
+    let mut is_exact = true;
+    for later in later.values().flatten().filter(|later| is_summed(&later.owed)) {
+        is_exact &= add_possible_cover(&mut sums, (first.get(&later.owed.id), later), &heights);
+    }
 
     let accounts = super::by_id(reads);
     let positions = sums.into_iter().map(|((account, asset), Sums { gives, gets })| {
         let has = u128::from(accounts.get(&account).map_or(0, |read| read.available(asset)));
         ((account, asset), [gives, gets, has, gives.saturating_sub(gets).saturating_sub(has)])
     });
-    Ok(Reading { height, count, positions: positions.collect() })
+    Ok(Reading { height, count, positions: positions.collect(), is_exact })
 }
 
 pub(super) async fn show(
@@ -151,8 +180,7 @@ pub(super) async fn show(
 ) -> Result<()> {
     let until =
         until.unwrap_or(Timestamp((session.client.now().day() + 1) * Timestamp::DAY_MS - 1));
-    let Reading { height, count, positions } =
-        Reading::confirmed(|| read(filter, until, session)).await?;
+    let Reading { height, count, positions, is_exact } = read(filter, until, session).await?;
     let mut rows = vec![["ACCOUNT", "GIVES", "GETS", "HAS", "NEEDS"].map(String::from)];
     let mut all = Vec::new();
     for ((account, asset), amounts) in positions {
@@ -162,28 +190,16 @@ pub(super) async fn show(
         all.push(json!({ "account": account, "asset": asset, "gives": gives, "gets": gets, "has": has, "needs": needs }));
     }
     output::note(format!("at height {height}, as one validator says"));
+    if !is_exact {
+        output::note(
+            "trades that matched during this reading count only in your favour, so more may be needed",
+        );
+    }
     let text =
         format!("obligations that are due by {}: {count}\n{}", show_time(until), table(&rows));
-    output.print(&json!({ "until": until, "obligations": count, "funding": all }), text);
+    output.print(
+        &json!({ "until": until, "obligations": count, "funding": all, "exact": is_exact }),
+        text,
+    );
     Ok(())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[tokio::test]
-    async fn a_need_is_read_again_until_it_is_gone_or_the_same() {
-        for needs in [&[0][..], &[10, 0], &[10, 10], &[20, 10, 10], &[1, 2, 3]] {
-            let mut unread = needs.iter();
-            let read = || {
-                let amounts = [0, 0, 0, *unread.next().unwrap()];
-                let positions = BTreeMap::from([((AccountId(1), AssetId(0)), amounts)]);
-                std::future::ready(Ok(Reading { height: Height(1), count: 1, positions }))
-            };
-            let shown = Reading::confirmed(read).await.unwrap();
-            assert_eq!(shown.positions.values().next().unwrap().last(), needs.last());
-            assert_eq!(unread.next(), None);
-        }
-    }
 }

@@ -2,7 +2,7 @@
 
 import { WAIT, checkpointOf, get } from "../api.js";
 import { assetsOf, learnAssets } from "../assets.js";
-import { listsOf, patiently } from "../lists.js";
+import { listsOf, obligationsOf, patiently } from "../lists.js";
 
 const NOTICES = 100;
 const READS_AT_ONCE = 6;
@@ -31,6 +31,8 @@ export class Books {
   #accounts = new Map();
   /** By obligation and then by height, what remained of it after each notice since the lists' reading began. */
   #changes = new Map();
+  /** By obligation, the first event among those. */
+  #firstEvents = new Map();
   #nextNotice;
   #listedIds;
 
@@ -80,9 +82,24 @@ export class Books {
 
   #noteChanges({ events = [] }, height) {
     for (const { change, obligation } of events.flatMap(({ what }) => what.obligation ?? [])) {
-      if (!this.#changes.has(obligation.id)) this.#changes.set(obligation.id, new Map());
+      if (!this.#changes.has(obligation.id)) {
+        this.#changes.set(obligation.id, new Map());
+        this.#firstEvents.set(obligation.id, { change, obligation, height });
+      }
       this.#changes.get(obligation.id).set(height, ends(change, obligation) ? null : obligation);
     }
+  }
+
+  /**
+   * Each obligation as it was next seen after the list: in a notice, which has a height, or else in a second list.
+   * One whose first notice is of a settlement was due already and could not grow, so it is left out.
+   */
+  async readLater() {
+    const again = await obligationsOf(this.member);
+    await this.#readChanges();
+    const noticed = [...this.#firstEvents.values()].filter(({ change }) => change !== "settled");
+    const others = again.filter(({ obligation }) => !this.hasChanged(obligation));
+    return [...noticed, ...others.map(({ obligation }) => ({ obligation, height: Infinity }))];
   }
 
   hasChanged({ id }) {

@@ -34,7 +34,7 @@ export function reasons(obligation, books) {
   return found;
 }
 
-/** Each account and asset of the member that has too little for all that is due before `end`. It reads those accounts. */
+/** `needs` has each own account and asset with too little for all that is due before `end`. It reads those accounts. */
 export async function fundingNeeds(end, books) {
   const isSummed = ({ settle_at }) => settle_at < end;
   const obligations = books.listed.map(({ obligation }) => obligation).filter(isSummed);
@@ -52,9 +52,36 @@ export async function fundingNeeds(end, books) {
     const has = books.available(debt.account, debt.asset);
     return { ...debt, has, needs: debt.gives - debt.gets - has };
   };
-  return netDebts(owed)
-    .map(withBalance)
-    .filter(({ needs }) => needs > 0n);
+  const lacking = (debts) => debts.map(withBalance).filter(({ needs }) => needs > 0n);
+  const apparent = lacking(netDebts(owed));
+  if (apparent.length === 0) return { needs: [] };
+
+  const cover = await possibleCover(obligations, isSummed, books);
+  const coverOf = ({ account, asset }) => cover.get(`${account} ${asset}`);
+  const needs = lacking(apparent.map((debt) => ({ ...debt, gets: debt.gets + (coverOf(debt) ?? 0n) })));
+  return { needs, mayNeedMore: apparent.some((debt) => coverOf(debt) !== undefined) };
+}
+
+/**
+ * A trade that matches after the list makes no notice, and nothing shows whether it came before an account was read.
+ * By account and asset, this is what such trades bring, without what they take.
+ */
+async function possibleCover(listed, isSummed, books) {
+  const first = new Map(listed.map((obligation) => [obligation.id, gains(obligation)]));
+  const cover = new Map();
+  for (const { obligation, height } of await books.readLater()) {
+    if (!isSummed(obligation)) continue;
+    const undone = (first.get(obligation.id) ?? []).map((it) => ({ ...it, gain: -it.gain }));
+    const growth = new Map();
+    for (const { side, asset, gain } of [...undone, ...gains(obligation)]) {
+      const key = `${side.account} ${asset}`;
+      if (height > books.account(side.account)?.height) growth.set(key, (growth.get(key) ?? 0n) + gain);
+    }
+    for (const [key, gain] of growth) {
+      if (gain !== 0n) cover.set(key, (cover.get(key) ?? 0n) + (gain > 0n ? gain : 0n));
+    }
+  }
+  return cover;
 }
 
 /** The sums for each account and asset in which more is given than got. */

@@ -7,7 +7,6 @@ import { Books } from "./books.js";
 import { Desk, moment } from "./tables.js";
 
 const PERIOD_MS = 2000;
-const MOST_READINGS = 3;
 
 const address = new URL(location);
 const chosen = address.searchParams.get("member");
@@ -26,19 +25,11 @@ async function refresh() {
     return announce("unknown", title, "This page then shows its fails, obligations and positions.");
   }
   if (Date.now() >= readAgainAt) {
-    desk = await readDesk(member, parties, desk);
+    desk = await Desk.of(await Books.read(member, parties, desk?.books));
     await draw();
     readAgainAt = Date.now() + pauseMsAfter(desk.books);
   }
   summarise(health, parties[member]);
-}
-
-/** A trade that matches during a reading makes no notice, and can feign a need. So a new need is read again. */
-async function readDesk(member, parties, earlier, readings = MOST_READINGS) {
-  const read = await Desk.of(await Books.read(member, parties, earlier?.books));
-  const lacks = (some) => some?.needs.map(({ account, asset, needs }) => [account, asset, needs]).join();
-  if (read.needs.length === 0 || lacks(read) === lacks(earlier) || readings === 1) return read;
-  return readDesk(member, await patiently("v1/parties"), read, readings - 1);
 }
 
 function offer(parties, member) {
@@ -59,9 +50,10 @@ async function draw() {
 
 /** The arguments are current, while the books can be older. */
 function summarise(health, party) {
-  const { books, fails, needs, today } = desk;
+  const { books, fails, needs, mayNeedMore, today } = desk;
   const hasNews = party.notices !== books.parties[books.member].notices;
-  const isTroubled = party.suspended || needs.length > 0 || !areComplete(books) || !health.healthy || hasNews;
+  const mayLack = needs.length > 0 || mayNeedMore;
+  const isTroubled = party.suspended || mayLack || !areComplete(books) || !health.healthy || hasNews;
   const details = [
     party.suspended && "This member is suspended.",
     needs.length > 0 && `${plural(needs.length, "position")} to fund.`,

@@ -9,6 +9,7 @@ const ROWS = 50;
 const MOST_ACCOUNTS = 200;
 const DAY_MS = 86_400_000;
 const ABOUT_NETS = "Nets keep no references or trade ids. Find them by counterparty, account or symbol.";
+const MAY_NEED_MORE = "Trades that matched during this reading count only in your favour, so more may be needed.";
 
 const quiet = (...text) => html("p", { class: "quiet" }, text);
 const figure = (...text) => html("span", { class: "amount" }, text);
@@ -155,7 +156,7 @@ export class Desk {
     return Object.assign(new Desk(), {
       books,
       hasAllOfToday,
-      needs: hasAllOfToday ? await fundingNeeds(tomorrow, books) : [],
+      ...(hasAllOfToday ? await fundingNeeds(tomorrow, books) : { needs: [] }),
       fails: owed.filter(({ obligation }) => obligation.due_since),
       today: open.filter(({ time }) => time < tomorrow),
       later: open.filter(({ time }) => time >= tomorrow),
@@ -221,7 +222,9 @@ export class Desk {
       figure(toned("bad", amount(needs, asset))),
     ];
     const rows = matching(this.needs, terms, ({ account, asset }) => [account, symbol(asset)]);
-    return listing(["Account", ...["Gives", "Gets", "Has", "Needs"].map((head) => figure(head))], rows, cellsOf, none);
+    const heads = ["Account", ...["Gives", "Gets", "Has", "Needs"].map((head) => figure(head))];
+    if (!this.mayNeedMore) return listing(heads, rows, cellsOf, none);
+    return [listing(heads, rows, cellsOf, "None for certain."), quiet(MAY_NEED_MORE)];
   }
 
   /** The ledger keeps no list of a member's accounts, which can be millions. */
