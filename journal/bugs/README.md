@@ -300,7 +300,7 @@ The letters of these ids name the part that was being tested.
 | [CN11](cn11-members-page-invents-a-need.md) | The member's page can invent a funding need while trades settle | fixed |
 | [CN12](cn12-no-quorum-while-committing.md) | The console said "No quorum" while payments were certified | fixed |
 | [CN30](cn30-need-from-a-later-trade.md) | A trade that matches during a reading feigns a need | fixed |
-| [CN31](cn31-trades-in-every-reading.md) | Trades that match during every reading can feign a need | open |
+| [CN31](cn31-trades-in-every-reading.md) | Trades that match during every reading can feign a need | fixed |
 | [CO2](co2-jump-after-a-restart.md) | after a start, a jump of the clock was believed at once | fixed |
 | [CO3](co3-packing-stops.md) | one batch that did not compress stopped all packing | fixed |
 | [CO4](co4-starter-costs-a-view.md) | a validator that started an epoch behind cost a view | fixed |
@@ -378,7 +378,7 @@ The letters of these ids name the part that was being tested.
 | [FI33](fi33-a-dividend-with-and-without-a-name.md) | A dividend could be paid both with and without a name | fixed |
 | [FI34](fi34-a-correction-outlives-a-denied-request.md) | A correction stays live if its original settles after all | fixed |
 | [FI35](fi35-a-link-to-a-file-without-a-txid.md) | A link only to a file whose `TxId` cannot be read makes a second trade | fixed |
-| [FI36](fi36-a-dividend-from-another-machine.md) | A dividend without a name overlooks one from another user or machine | open |
+| [FI36](fi36-a-dividend-from-another-machine.md) | A dividend without a name overlooks one from another user or machine | fixed |
 | [FI37](fi37-not-sent-after-a-lost-journal.md) | After a lost journal, an instruction beside its sese.020 is answered "not sent" | fixed |
 | [FI38](fi38-a-rest-without-parc.md) | With `--from-opening`, the last part of a trade is confirmed without `PARC` | fixed |
 | [FI40](fi40-same-paid-claims-again.md) | `entitlements --same` paid a named dividend's claims again | fixed |
@@ -393,13 +393,14 @@ The letters of these ids name the part that was being tested.
 | [FI56](fi56-only-one-claim-was-looked-for.md) | A dividend was looked for by its first claim alone | fixed |
 | [FI57](fi57-a-moved-file-was-its-own-copy.md) | A moved file was refused as its own copy | fixed |
 | [FI58](fi58-a-kill-ended-the-search.md) | A kill ended a new journal's search for good | fixed |
-| [FI59](fi59-link-with-a-position.md) | a correction through a refused link with a position becomes a second trade | open |
-| [FI60](fi60-archived-before-a-lost-journal.md) | after a lost journal, a correction goes beside an original whose file has gone | open |
-| [FI61](fi61-longer-version-of-an-old-file.md) | the whole version of a cut file that 0.4.0 paid is paid in full | open |
-| [FI70](fi70-twins-after-a-lost-journal.md) | after a lost journal, identical trades are not compared | open |
-| [FI71](fi71-first-run-fails-otherwise.md) | a new journal whose first run fails sends a correction beside its original | open |
-| [FI72](fi72-new-twin-after-a-lost-journal.md) | after a lost journal, a new identical trade takes the old one's number | open |
-| [FI73](fi73-cancelled-by-hand.md) | the correction of a side that was cancelled by hand is refused | open |
+| [FI59](fi59-link-with-a-position.md) | a correction through a refused link with a position becomes a second trade | fixed |
+| [FI60](fi60-archived-before-a-lost-journal.md) | after a lost journal, a correction goes beside an original whose file has gone | fixed |
+| [FI61](fi61-longer-version-of-an-old-file.md) | the whole version of a cut file that 0.4.0 paid is paid in full | fixed |
+| [FI70](fi70-twins-after-a-lost-journal.md) | after a lost journal, identical trades are not compared | fixed |
+| [FI71](fi71-first-run-fails-otherwise.md) | a new journal whose first run fails sends a correction beside its original | fixed |
+| [FI72](fi72-new-twin-after-a-lost-journal.md) | after a lost journal, a new identical trade takes the old one's number | fixed |
+| [FI73](fi73-cancelled-by-hand.md) | the correction of a side that was cancelled by hand is refused | fixed |
+| [FI74](fi74-a-stop-overtakes-a-waiver.md) | A waiver lifts a stop that overtakes it | open |
 | [A test](gap-closed-by-queued-frames.md) | A test of gaps failed by chance, because its validator had no gap | fixed |
 | [LE1](le1-price-forgotten.md) | a restarted settler forgot the price, and paid a gain before its loss | fixed |
 | [LE2](le2-ring-beside-an-older-fail.md) | a ring never settled beside an older fail that was owed onward | fixed |
