@@ -3,8 +3,10 @@
 test_proven_reads.py has the same for every read by every reader.
 """
 
+import contextlib
 import json
 import os
+import socket
 import subprocess
 import time
 import urllib.request
@@ -12,6 +14,7 @@ from dataclasses import replace
 
 import pytest
 
+import readers
 import tallyrun as t
 from devnet import TALLYRUN, Devnet, eventually
 from false_api import false_api
@@ -114,3 +117,29 @@ def test_the_command_line_asks_again_only_after_an_hour_by_either_clock(network,
     path.write_text("{")
     assert asks(urls) and not asks(urls)
     assert asks([*urls, network.urls[1]])
+
+
+def test_validators_that_have_gone_need_not_confirm(network, tmp_path):
+    listing = json.loads((network.folder / "network.json").read_text())
+    listing["genesis"] = str(network.folder / listing["genesis"])
+    file, program = tmp_path / "network.json", tmp_path / "Read.java"
+    program.write_text(
+        """import org.tallyrun.*;
+        class Read { public static void main(String[] args) throws Exception {
+          try (var client = Client.builder(Network.read(java.nio.file.Path.of(args[0]))).build()) {
+            client.account(new AccountId(100)).join().orElseThrow();
+          }
+        } }"""
+    )
+    with contextlib.ExitStack() as stack:
+        deaf = [stack.enter_context(socket.socket()) for _ in range(8)]
+        for it in deaf:
+            it.bind(("127.0.0.1", 0))
+        urls = [f"http://127.0.0.1:{it.getsockname()[1]}" for it in deaf]
+        gone = [{"name": "left", "api": url, "peer": "", "gone": True} for url in urls]
+        file.write_text(json.dumps(listing | {"validators": listing["validators"] + gone}))
+        with t.BlockingClient(t.Client.open(file)) as client:
+            assert client.account(100).id == 100
+        environment = os.environ | {"XDG_STATE_HOME": str(tmp_path)}
+        subprocess.run([TALLYRUN, "epoch", "--network", file], env=environment, check=True)
+        subprocess.run(["java", "-cp", readers.JARS, program, file], check=True)

@@ -14,6 +14,8 @@ use crate::{Form, Host, error::Error, hex_text::Hex, objects::Id, signer::Lent};
 pub(crate) struct Settings {
     genesis: String,
     urls: Vec<String>,
+    #[serde(default)]
+    gone: Vec<usize>,
     home: usize,
     lifetime_ms: Option<u64>,
     patience_ms: Option<u64>,
@@ -33,6 +35,7 @@ impl Settings {
         let defaults = Config::new(self.urls);
         let certificates = self.authority_certificates.into_iter();
         let config = Config {
+            gone: self.gone,
             home: self.home,
             lifetime: self.lifetime_ms.map_or(defaults.lifetime, Duration::from_millis),
             patience: self.patience_ms.map(Duration::from_millis),

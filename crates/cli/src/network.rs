@@ -36,6 +36,9 @@ pub(crate) struct Listing {
     pub api: Url,
     /// `host:port`, for the other validators.
     pub peer: String,
+    /// Whether it has left for good. It stays in the list, since its place is its seat.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub gone: bool,
     #[serde(flatten)]
     pub process: Option<Process>,
 }

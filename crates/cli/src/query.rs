@@ -205,6 +205,15 @@ async fn status(session: &Session, output: Output) -> Exit {
             Err(failure) => [name, api, none(), none(), none(), none(), none(), failure],
         });
     }
+    let record = committee.record();
+    for (place, listing) in listings.iter().enumerate().take(record.seats.len()) {
+        if !listing.gone && record.occupied().all(|(id, _)| id.index() != place) {
+            let name = &listing.name;
+            crate::output::note(format!(
+                "{name} has left, and counts as down until it has `\"gone\": true` in network.json"
+            ));
+        }
+    }
     let (name, network) = (&session.genesis.name, session.network.network);
     let text = format!(
         "network {name} {network}\n{}\n{healthy} of {} are healthy; it takes {quorum} to commit{}",

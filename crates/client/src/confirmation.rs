@@ -101,8 +101,8 @@ impl State {
 }
 
 impl Confirmer {
-    pub(crate) fn new(links: &[Link], first: Epoch) -> Self {
-        let mut voices = Vec::from_iter(0..links.len());
+    pub(crate) fn new(links: &[Link], gone: &[usize], first: Epoch) -> Self {
+        let mut voices = Vec::from_iter((0..links.len()).filter(|place| !gone.contains(place)));
         voices.sort_by_key(|&place| links[place].address());
         voices.dedup_by_key(|place| links[*place].address());
         Self { voices, state: State::new(first, 0).into(), changed: Notify::new() }

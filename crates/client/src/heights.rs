@@ -10,7 +10,8 @@ use crate::{Client, Failure, ReadError, locks::Mutex, read::patience};
 
 impl Client {
     /// A certified height that is no lower than any which was certified before the call. A validator
-    /// may be cut off or lie, so this takes a quorum and all but f of the client's addresses, or else all of them.
+    /// may be cut off or lie, so this takes a quorum, or else all of the client's addresses. Unless those are
+    /// [by seat](crate::Config::by_seat), it also takes all but f of them.
     pub async fn present_height(&self, within: Duration) -> Result<Height, ReadError> {
         let last_failure = Mutex::new(None);
         let ask = async |validator| {
@@ -19,21 +20,30 @@ impl Client {
         };
         let persist = async |validator| loop {
             match ask(validator).await {
-                Ok(status) => return Ok(status.validator),
+                Ok(status) => return Ok((validator, status.validator)),
                 Err(Failure::Deceived(epoch)) => return Err(ReadError::Deceived(epoch)),
                 Err(failure) => *last_failure.lock() = Some(failure),
             }
             sleep(patience(within)).await;
         };
         let hear_a_quorum = async {
-            let mut answers = FuturesUnordered::from_iter((0..self.0.links.len()).map(persist));
-            let mut seats = BTreeSet::new();
-            while let Some(seat) = answers.next().await {
-                seats.insert(seat?);
+            let addresses = self.0.confirmer.voices.iter().copied();
+            let mut answers = FuturesUnordered::from_iter(addresses.map(persist));
+            let (mut named, mut as_listed) = (BTreeSet::new(), BTreeSet::new());
+            while let Some(answer) = answers.next().await {
+                let (place, seat) = answer?;
+                named.insert(seat);
+                if self.0.config.by_seat && seat.index() == place {
+                    as_listed.insert(seat);
+                }
                 let committee = self.committee();
-                let voting = seats.iter().filter(|&&seat| committee.is_validator(seat));
+                let is_quorum = |seats: &BTreeSet<_>| {
+                    let voting = seats.iter().filter(|&&seat| committee.is_validator(seat));
+                    voting.count() >= committee.quorum()
+                };
                 // A status is not signed, so a host that is listed twice, or an observer, can name any seat.
-                if voting.count() >= committee.quorum() && answers.len() <= committee.max_faulty() {
+                let few_are_silent = answers.len() <= committee.max_faulty();
+                if is_quorum(&as_listed) || (is_quorum(&named) && few_are_silent) {
                     break;
                 }
             }

@@ -94,7 +94,8 @@ impl Client {
         number: u64,
         within: Duration,
     ) -> Result<Option<Checkpoint>, ReadError> {
-        let enough = self.validators() - (self.validators() - 1) / 3;
+        let addresses = self.0.confirmer.voices.len();
+        let enough = addresses - (addresses - 1) / 3;
         let have_pruned = &Mutex::new(HashSet::new());
         let ask = |validator| async move {
             match self.ask_notices(validator, member, number).await {

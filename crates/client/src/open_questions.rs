@@ -133,7 +133,7 @@ impl<'a, T, F: Future<Output = Result<T, Failure>>> OpenQuestions<'a, F> {
                 }
                 let refuses =
                     |it| self.refusals.contains_key(&it) || self.forbidding.contains_key(&it);
-                if (0..self.shared.links.len()).all(refuses) {
+                if self.shared.confirmer.voices.iter().copied().all(refuses) {
                     let reason = commonest(self.refusals.values().chain(self.forbidding.values()));
                     return Err(ReadError::Refused(reason.expect("one has refused")));
                 }
@@ -146,7 +146,7 @@ impl<'a, T, F: Future<Output = Result<T, Failure>>> OpenQuestions<'a, F> {
     /// Those who have refused are not asked again, so the last failure is that of whoever is down. If over
     /// a third have refused, theirs is the better reason.
     pub(crate) fn timed_out(mut self) -> ReadError {
-        let are_many = 3 * self.refusals.len() > self.shared.links.len();
+        let are_many = 3 * self.refusals.len() > self.shared.confirmer.voices.len();
         let refusal = commonest(self.refusals.values()).filter(|_| are_many).map(Failure::Refused);
         ReadError::after(self.shared.explain(refusal.or(self.last_failure.take())))
     }

@@ -66,7 +66,13 @@ impl Descriptor {
     }
 
     pub(crate) fn listing(self) -> Listing {
-        Listing { name: self.validator.name, api: self.api.into(), peer: self.peer, process: None }
+        Listing {
+            name: self.validator.name,
+            api: self.api.into(),
+            peer: self.peer,
+            gone: false,
+            process: None,
+        }
     }
 
     fn digest(&self) -> Digest {

@@ -209,6 +209,24 @@ async fn the_present_height_counts_no_host_twice() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn observers_and_validators_that_have_gone_do_not_count_among_those_that_are_down() {
+    let chain = Chain::new(&genesis());
+    let answer = move |address: usize, path: &str| match address {
+        3.. => Answer::Never,
+        _ if path == "/v1/status" => {
+            let validator = ValidatorId(address.try_into().unwrap());
+            Answer::of(&Status { validator, ..status_of(&chain) })
+        }
+        _ => Answer::of(&chain.account(AccountId(0))),
+    };
+    let mut config = simulated::config(12, answer);
+    for (gone, by_seat) in [(4..12, false), (6..12, true)] {
+        (config.gone, config.by_seat) = (gone.collect(), by_seat);
+        simulated::client(&genesis(), config.clone()).present_height(AMPLE).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_height_is_given_to_the_keeper_before_the_caller_sees_it() {
     let (client, kept) = (client_of([TOP; 4], |_, _| None), Arc::new(Mutex::new(Height(0))));
     let keeper = kept.clone();

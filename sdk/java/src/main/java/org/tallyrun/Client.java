@@ -280,7 +280,9 @@ public final class Client implements AutoCloseable {
 
     private Builder(Network network) {
       this.network = network.id();
-      settings = Json.object("genesis", network.genesis(), "urls", network.validators());
+      settings =
+          Json.object(
+              "genesis", network.genesis(), "urls", network.validators(), "gone", network.gone());
       home(0);
     }
 

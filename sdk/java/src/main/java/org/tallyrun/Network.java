@@ -12,17 +12,19 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * A genesis, and where the validators are. Only the genesis is trusted: a wrong address can cost
- * time, but never a right answer.
+ * A genesis, and where the validators are. The genesis is trusted, and two thirds of the addresses.
+ * Within that a wrong address can cost time, but never a right answer.
  */
 public final class Network {
   private final String genesis;
   private final List<URI> validators;
+  private final List<Integer> gone;
   private final String id;
   private final Map<String, Asset> assets;
 
-  private Network(String genesis, List<URI> validators) {
+  private Network(String genesis, List<URI> validators, List<Integer> gone) {
     this.genesis = genesis;
+    this.gone = gone;
     this.validators = List.copyOf(validators);
     JsonNode described = Bridge.request("describe_genesis", "genesis", genesis);
     id = described.get("id").asText();
@@ -38,10 +40,15 @@ public final class Network {
     Path file = Files.isDirectory(path) ? path.resolve("network.json") : path;
     JsonNode listing = Json.parse(Files.readAllBytes(file), 0);
     List<URI> validators = new ArrayList<>();
-    listing
-        .required("validators")
-        .forEach(it -> validators.add(url(it.path("api").asText(), validators.size())));
-    Network network = of(file.resolveSibling(listing.required("genesis").asText()), validators);
+    List<Integer> gone = new ArrayList<>();
+    for (JsonNode validator : listing.required("validators")) {
+      if (validator.path("gone").asBoolean()) {
+        gone.add(validators.size());
+      }
+      validators.add(url(validator.path("api").asText(), validators.size()));
+    }
+    String genesis = Files.readString(file.resolveSibling(listing.required("genesis").asText()));
+    Network network = new Network(genesis, validators, gone);
     if (!network.id.equals(listing.required("network").asText())) {
       throw new IOException("the genesis is not the one that " + file + " describes");
     }
@@ -64,7 +71,7 @@ public final class Network {
    * @param validators their APIs. Give all of them, so that a client can get past those that fail.
    */
   public static Network of(Path genesis, List<URI> validators) throws IOException {
-    return new Network(Files.readString(genesis), validators);
+    return new Network(Files.readString(genesis), validators, List.of());
   }
 
   /** The hash of the genesis, in hexadecimal. */
@@ -90,6 +97,10 @@ public final class Network {
   public Asset asset(String symbol) {
     return Optional.ofNullable(assets.get(symbol))
         .orElseThrow(() -> new IllegalArgumentException("the genesis has no asset " + symbol));
+  }
+
+  List<Integer> gone() {
+    return gone;
   }
 
   String genesis() {
