@@ -448,6 +448,7 @@ The letters of these ids name the part that was being tested.
 | [OP13](op13-init-beside-an-older-peer.md) | `init` succeeded beside a running peer of 0.3.0 | fixed |
 | [OP14](op14-glitch-leaves-a-doubt.md) | a glitch left waiting validators in doubt for good | fixed |
 | [OP20](op20-seats-that-have-left.md) | A validator that had left counted as down for ever | fixed |
+| [OP21](op21-doubt-outlives-the-way-back.md) | A doubt from a first upgrade stopped the second | fixed |
 | [PR1](pr1-lost-checkpoint.md) | one skipped checkpoint made an epoch's earlier results unprovable | fixed |
 | [RE1](re1-latest.md) | After a restart, `/v1/latest` lacks the latest transactions | fixed |
 | [RE2](re2-read-in-a-stall.md) | With `execute_on = "commit"`, reads can fail during a stall | fixed |
