@@ -26,6 +26,12 @@ pub(crate) fn pair_of(&Obligation { low, high, currency, .. }: &Obligation) -> P
     (low.member.min(high.member), low.member.max(high.member), currency)
 }
 
+/// The lower first.
+pub(crate) fn members_of(obligation: &Obligation) -> [PartyId; 2] {
+    let (one, other, _) = pair_of(obligation);
+    [one, other]
+}
+
 /// How a net depends on others of its pair.
 #[derive(Clone, Copy)]
 pub(crate) enum Tie {

@@ -1,5 +1,6 @@
 //! The planner against a few lines that stand for the ledger. `tests/test_clearing_day.py` runs the whole on validators.
 
+mod doubts;
 mod fails;
 mod refusals;
 mod rivals;
@@ -333,4 +334,19 @@ fn no_plan_is_refused_in_any_order_of_its_envelopes_and_with_any_amounts() {
         day.settle();
         assert!(day.due.len() < count, "seed {seed}");
     }
+}
+
+#[test]
+fn five_members_that_take_turns_in_all_their_pairs_leave_work_for_the_others() {
+    let mut budget = Budget::default();
+    budget.renew(Timestamp(0), 1 << 24);
+    let mut legs_served = |route| {
+        let net = *Day::default().net(route, 1, 1, 1);
+        let set = Set { legs: vec![(net, 0)], payers: Default::default(), is_alone: true };
+        std::iter::from_fn(|| budget.allows(&net).then(|| budget.charge(&set))).count()
+    };
+    let pairs = (0..5).flat_map(|one| (0..=one).map(move |other| (one, other)));
+    let theirs: usize = pairs.map(&mut legs_served).sum();
+    let anothers = legs_served((6, HOUSE));
+    assert!(anothers > theirs / 70, "{anothers} legs beside {theirs}");
 }

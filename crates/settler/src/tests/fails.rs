@@ -86,3 +86,41 @@ fn a_sellers_fail_with_another_costs_a_trade_no_rank_with_its_buyer() {
     day.settle();
     assert_eq!(trades.map(|id| day.due.contains_key(&id)), [false, true]);
 }
+
+#[test]
+fn the_proceeds_of_many_sales_go_to_as_many_late_purchases() {
+    // The odd cent and the purchases whose seller fails must not cost a try for each sale.
+    for (count, cents, hopeless) in [(100, 0, 0), (70, 1, 90), (3_000, 1, 3_000)] {
+        let mut day = Day::with(&[(0, 0, cents), (0, 3, count), (1, 1, count), (3, 2, count)]);
+        day.balances.insert((2, 0), 10_000 * count);
+        (0..hopeless).for_each(|_| _ = day.trade((4, 0), 1, 2, 20_000));
+        for _ in 0..count {
+            day.trade((1, 0), 1, 1, 10_000);
+            day.trade((0, 2), 3, 1, 10_000).settle_at = Timestamp(Timestamp::DAY_MS);
+        }
+        day.trade((3, 0), 2, count, 10_000 * count).settle_at = TODAY;
+        day.settle();
+        assert_eq!([day.balance(0, 1), day.balance(0, 2)], [count, 0]);
+    }
+}
+
+#[test]
+fn proceeds_go_to_the_earlier_purchase_across_envelopes() {
+    for (sold, is_netted) in [(10, false), (12, false), (10, true)] {
+        let plenty = [(5, 3), (6, 0), (7, 1), (8, 0), (9, 3)];
+        let mut day = Day::with(&plenty.map(|(account, asset)| (account, asset, 1 << 40)));
+        (0..600).for_each(|_| day.trade((5, 6), 3, 1, 10_000).settle_at = TODAY);
+        day.view.time = TODAY;
+        let dealers = 100..500;
+        for dealer in dealers.clone() {
+            day.balances.insert((dealer, 3), sold);
+            day.trade((7, dealer), 1, 10, 100_000);
+            day.trade((9, dealer), 3, 9, 90_000).settle_at = TODAY;
+            let sale = day.trade((dealer, 8), 3, sold, sold * 10_000);
+            sale.settle_at = TODAY;
+            sale.trade.take_if(|_| is_netted);
+        }
+        day.settle();
+        assert_eq!(dealers.filter(|&dealer| day.balance(dealer, 1) < 10).count(), 0);
+    }
+}

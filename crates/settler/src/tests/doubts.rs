@@ -1,0 +1,114 @@
+//! Gains beside losses that have no price, or are in another currency.
+
+use super::*;
+
+const EURO: u64 = 7;
+
+#[test]
+fn a_gain_waits_for_a_purchase_or_a_sale_without_a_price_that_its_member_fails() {
+    for (route, cash, lacking) in [((HOUSE, 0), 80_000, (0, 0)), ((0, HOUSE), 1, (0, 2))] {
+        let mut day = Day::with(&[(HOUSE, 0, 5_000), (HOUSE, 2, 1)]);
+        day.net((0, HOUSE), 1, 0, 1_000);
+        day.net(route, 2, 1, cash);
+        day.settle();
+        assert_eq!(day.balance(0, 0), 0);
+        // The gain itself pays for the rest of the purchase.
+        day.balances.insert(lacking, 79_000);
+        day.settle();
+        assert!(day.due.is_empty());
+    }
+}
+
+#[test]
+fn a_house_that_has_yet_to_get_the_share_excuses_no_buyer() {
+    let mut day = Day::with(&[(HOUSE, 0, 5_000)]);
+    day.net((0, HOUSE), 1, 0, 1_000);
+    day.net((1, HOUSE), 2, 1, 80_000);
+    day.net((HOUSE, 0), 2, 1, 80_000);
+    // Nor does a payment that the buyer is owed, and will never get.
+    day.trade((2, 0), 0, 80_000, 0);
+    day.settle();
+    assert_eq!(day.balance(0, 0), 0);
+}
+
+#[test]
+fn a_house_without_cash_collects_a_loss_beside_a_sale_that_the_member_fails() {
+    let mut day = Day::with(&[(0, 0, 2_000)]);
+    day.net((HOUSE, 0), 1, 0, 2_000);
+    day.net((0, HOUSE), 2, 30, 3_000);
+    day.net((HOUSE, 1), 2, 30, 3_000);
+    day.settle();
+    assert_eq!(day.balance(HOUSE, 0), 2_000);
+}
+
+#[test]
+fn a_gain_waits_for_a_debt_in_another_currency() {
+    for shares in [0, 1] {
+        let mut day = Day::with(&[(HOUSE, 0, 1_000), (0, 1, 1)]);
+        day.net((0, HOUSE), 1, shares, 1_000);
+        day.net((HOUSE, 0), 1, 0, 5).currency = AssetId(EURO);
+        day.settle();
+        assert_eq!(day.balance(0, 0), 0);
+        day.balances.insert((0, EURO), 5);
+        day.settle();
+        assert!(day.due.is_empty());
+    }
+}
+
+#[test]
+fn a_loss_that_is_covered_in_its_own_currency_holds_back_no_gain_in_another() {
+    let mut day = Day::with(&[(HOUSE, 0, 1_000)]);
+    day.net((0, HOUSE), 1, 0, 1_000);
+    day.net((0, HOUSE), 1, 0, 9).currency = AssetId(EURO);
+    let loss = day.net((HOUSE, 0), 2, 0, 5);
+    loss.currency = AssetId(EURO);
+    loss.low.mark = Mark::Stopped;
+    day.settle();
+    assert_eq!(day.balance(0, 0), 1_000);
+}
+
+#[test]
+fn a_settler_that_has_yet_to_read_the_prices_pays_no_gain_in_another_currency() {
+    let mut day = Day::with(&[(HOUSE, 0, 40_000), (HOUSE, 2, 1), (0, 1, 1)]);
+    day.net((0, HOUSE), 1, 1, 40_000);
+    day.net((HOUSE, 0), 2, 1, 80_000).currency = AssetId(EURO);
+    day.view = View::after(&Checkpoint::default(), day.due.values().copied());
+    day.settle();
+    assert_eq!(day.balance(0, 0), 0);
+}
+
+#[test]
+fn nets_that_wait_for_each_other_meet_among_many_fails_of_their_members() {
+    let mut day = Day::with(&[(HOUSE, 0, 1_000), (0, EURO, 5)]);
+    day.net((0, HOUSE), 1, 0, 1_000);
+    day.net((HOUSE, 0), 2, 0, 5).currency = AssetId(EURO);
+    (0..20_000).for_each(|fail| _ = day.trade((0, HOUSE), 10 + fail % 997, 10, 100));
+    day.settle();
+    assert_eq!(day.due.len(), 20_000);
+}
+
+#[test]
+#[should_panic(expected = "known issue LE32")]
+fn a_gain_that_looks_like_a_sale_waits_for_a_loss_that_looks_like_a_purchase() {
+    let mut day = Day::with(&[(HOUSE, 0, 40_000), (HOUSE, 2, 1), (0, 1, 1)]);
+    day.net((0, HOUSE), 1, 1, 40_000);
+    day.net((HOUSE, 0), 2, 1, 80_000);
+    day.settle();
+    assert_eq!(day.balance(0, 0), 0, "known issue LE32");
+}
+
+#[test]
+#[should_panic(expected = "known issue LE33")]
+fn a_gain_waits_for_a_loss_at_a_price_that_most_counterparties_have_falsified() {
+    let paid_beside = |accomplices| {
+        let mut day = Day::with(&[(HOUSE, 0, 1_000), (HOUSE, 2, 5)]);
+        day.net((0, HOUSE), 1, 0, 1_000);
+        for buyer in 0..5 {
+            day.net((HOUSE, buyer), 2, 1, if buyer <= accomplices { 80_000 } else { 100 });
+        }
+        day.settle();
+        day.balance(0, 0)
+    };
+    assert_eq!(paid_beside(1), 0);
+    assert_eq!(paid_beside(2), 0, "known issue LE33");
+}
