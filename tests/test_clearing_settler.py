@@ -301,15 +301,17 @@ def test_a_settler_that_was_paused_pays_no_gain_by_the_blocks_of_before(desk):
         assert cash_of(desk, gains) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="U9")
-def test_a_loss_at_a_wrong_price_holds_a_gain_back_in_a_thin_market_too(desk):
-    (gains, loses), date = desk.empty_accounts(20, 20), in_seconds(6)
-    loss = t.Book(HOUSE, loses, SHARE, 1, t.CASH, 80_000_00, date)
-    desk.send([*bare(HOUSE, gains, 1_000_00, date), loss], VENUE)
+def test_a_loss_without_a_price_or_in_another_currency_holds_a_gain_back(desk):
+    gains, loses = desk.empty_accounts(20, 21), desk.empty_accounts(20, 21)
+    date, euro = in_seconds(6), SHARE + 1
+    books = [t.Book(HOUSE, loses[0], SHARE, 1, t.CASH, 80_000_00, date)]
+    books += [replace(it, currency=euro) for it in bare(loses[1], HOUSE, 900, date)]
+    desk.send(books + [book for it in gains for book in bare(HOUSE, it, 1_000_00, date)], VENUE)
     with desk.settler():
         let_the_settler_pass(desk)
-    if cash_of(desk, gains):
-        raise KnownIssue
+        assert [cash_of(desk, it) for it in gains] == [0, 0]
+        desk.fund({(loses[0], t.CASH): 80_000_00, (loses[1], euro): 900})
+        eventually(lambda: not desk.owed())
 
 
 @pytest.mark.xfail(strict=True, raises=KnownIssue, reason="U9")
@@ -325,14 +327,34 @@ def test_a_gain_is_not_planned_before_a_loss_falls_due(desk):
         raise KnownIssue
 
 
+def test_no_command_gives_up_a_nets_honest_trades_unless_it_is_told_to(desk):
+    honest, stolen = (t.Book(120, HOUSE, 121, 10, t.CASH, it, desk.date) for it in (1_000_00, 1))
+    others = [replace(stolen, settle_at=desk.date + later) for later in (1, 2)]
+    desk.send([honest, stolen, *others], VENUE)
+
+    def stop(book):
+        return f"waive {book.net.hex()} --member 20 --stop {desk.key(20)}"
+
+    def stop_by_file(book, mark):
+        rows = f"kind,member,obligation,mark\nwaive,20,{book.net.hex()},{mark}\n"
+        (desk.network.folder / f"{mark}.csv").write_text(rows)
+        return f"submit {mark}.csv {desk.key(20)}"
+
+    for words in stop(honest), stop_by_file(honest, "stopped"), stop(others[0]):
+        assert "gives up every trade" in desk.complaint(words)
+    desk.run(f"{stop(others[0])} --all-trades")
+    desk.run(stop_by_file(others[1], "stopped_all"))
+    desk.fund({(120, t.CASH): 1})  # So that the list is no older than the stops.
+    assert [it.high.mark for it in desk.owed()] == [t.Mark.NONE, *[t.Mark.STOPPED] * 2]
+
+
 @pytest.mark.xfail(strict=True, raises=KnownIssue, reason="U10")
-def test_a_member_that_stops_a_net_does_not_give_up_its_honest_trades(desk):
+def test_a_program_that_stops_a_net_does_not_give_up_its_honest_trades(desk):
     date = in_seconds(6)
     honest, stolen = (t.Book(120, HOUSE, 121, 10, t.CASH, cash, date) for cash in (1_000_00, 1))
     desk.send([honest, stolen], VENUE)
-    desk.run(f"waive {honest.net.hex()} --member 20 --stop {desk.key(20)}")
+    desk.send([t.Waive(20, honest.net, t.Stopped())], 20)
     eventually(lambda: desk.owed(due=True))
-    desk.run(f"waive {honest.net.hex()} --member {HOUSE} --stop {desk.key(HOUSE)}")
-    desk.fund({(120, t.CASH): 1})  # So that the list is no older than the stop.
+    desk.send([t.Waive(HOUSE, honest.net, t.Stopped())], HOUSE)
     if not desk.owed():
         raise KnownIssue

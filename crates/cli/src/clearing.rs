@@ -104,6 +104,9 @@ pub(crate) struct WaiveTerms {
     /// Also refuse to settle it or to add to it, whatever remains. It works on a net that is still open
     #[arg(long)]
     stop: bool,
+    /// Stop a net although that gives up every trade in it
+    #[arg(long, requires = "stop")]
+    all_trades: bool,
     /// Take your waiver or your stop back
     #[arg(long, conflicts_with = "stop")]
     withdraw: bool,
@@ -121,6 +124,15 @@ impl WaiveTerms {
         let Self { obligation, last, .. } = *self;
         let member = assets.party(self.member)?;
         let mark = if self.stop {
+            if !self.all_trades {
+                let found = premises::agreed(vec![obligation], session).await;
+                let found = found.context(
+                    "to stop it unseen, with all its trades if it is a net, add `--all-trades`",
+                )?;
+                found.values().try_for_each(|it| {
+                    premises::check_one_trade(it, member, "add `--all-trades`")
+                })?;
+            }
             NewMark::Stopped
         } else if self.withdraw {
             NewMark::None

@@ -1,7 +1,7 @@
 //! What a `settle` or a `waive` takes for granted about its obligation, and the ledger does not check.
 //!
 //! A part is a bare number on the ledger, in whatever asset the obligation has. A waiver replaces the member's
-//! stop. So before either is signed, f+1 validators must agree on the obligation.
+//! stop, and a stop gives up every trade of a net. So before any is signed, f+1 validators must agree on the obligation.
 
 use std::{collections::HashMap, ops::Range};
 
@@ -60,11 +60,30 @@ pub(crate) fn check_no_stop(owed: &Obligation, member: PartyId) -> Result<()> {
     Ok(())
 }
 
-/// The assets in which a row gives its quantity and its cash.
+/// An open net can take an honest trade before the stop commits. `consent` says how to stop it all the same.
+pub(crate) fn check_one_trade(owed: &Obligation, member: PartyId, consent: &str) -> Result<()> {
+    let is_open = owed.due_since.is_none();
+    let is_own = owed.low.member == owed.high.member;
+    if owed.trade.is_some() || owed.trades == 1 && !is_open || is_own || is_stopped_by(owed, member)
+    {
+        return Ok(());
+    }
+    bail!(
+        "obligation {} is a net, and a stop gives up every trade in it ({}{}): the other member could then \
+         end them alone. To keep the honest ones, freeze your account until the opposite of the others is \
+         booked. To give up all of them, {consent}",
+        owed.id,
+        owed.trades,
+        if is_open { " so far" } else { "" },
+    )
+}
+
+/// What a row says and its transaction does not: the assets of its quantity and its cash, and how far a stop is meant.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Written {
     pub asset: Option<AssetId>,
     pub currency: Option<AssetId>,
+    pub stops_one_trade: bool,
 }
 
 /// Those of a file's rows, or of a draft's.
@@ -95,6 +114,7 @@ enum Claim {
     QuantityIn(AssetId),
     CashIn(AssetId),
     NoStopBy(PartyId),
+    OneTradeOf(PartyId),
 }
 
 /// A premise that does not hold.
@@ -122,6 +142,10 @@ impl Premises {
                     self.claim(obligation, currency.map(Claim::CashIn));
                     self.claim(obligation, (!last).then_some(Claim::NoStopBy(member)));
                 }
+                self.claim(
+                    obligation,
+                    written.stops_one_trade.then_some(Claim::OneTradeOf(member)),
+                );
                 match mark {
                     NewMark::Stopped => self.stops.insert((obligation, member), self.group.end),
                     NewMark::None => self.stops.remove(&(obligation, member)),
@@ -164,7 +188,8 @@ impl Premises {
                         && other.mark != NewMark::None
                 })
             };
-            if !matches!(premise.claim, Claim::NoStopBy(member) if ends(member)) {
+            if !matches!(premise.claim, Claim::NoStopBy(member) | Claim::OneTradeOf(member) if ends(member))
+            {
                 self.all.push(Premise { group: self.group.clone(), ..premise });
             }
         }
@@ -251,6 +276,9 @@ impl Claim {
             Self::QuantityIn(written) => check_asset("asset", written, owed.asset, assets),
             Self::CashIn(written) => check_asset("currency", written, owed.currency, assets),
             Self::NoStopBy(member) => check_no_stop(owed, member),
+            Self::OneTradeOf(member) => {
+                check_one_trade(owed, member, "write the mark `stopped_all`")
+            }
         }
     }
 }

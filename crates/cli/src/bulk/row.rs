@@ -59,6 +59,7 @@ const MARKS: &[(&str, RowMark)] = &[
     ("waived", RowMark::Waived),
     ("last", RowMark::Last),
     ("stopped", RowMark::Stopped),
+    ("stopped_all", RowMark::StoppedAll),
     ("none", RowMark::None),
 ];
 
@@ -108,6 +109,7 @@ enum RowMark {
     Waived,
     Last,
     Stopped,
+    StoppedAll,
     None,
 }
 
@@ -161,7 +163,7 @@ impl<'a> Row<'a> {
         };
         // A cancellation is of the whole instruction, whatever its terms, and so is a stop.
         let is_bare = self.kind == Kind::Cancel
-            || matches!(self.mark, Some(RowMark::Stopped | RowMark::None));
+            || matches!(self.mark, Some(RowMark::Stopped | RowMark::StoppedAll | RowMark::None));
         let has_currency = matches!(
             transaction,
             Transaction::InstructDated(_) | Transaction::Book(_) | Transaction::Waive(_)
@@ -283,7 +285,7 @@ impl<'a> Row<'a> {
         };
         let mark = match self.mark.unwrap_or(RowMark::Waived) {
             RowMark::None => NewMark::None,
-            RowMark::Stopped => NewMark::Stopped,
+            RowMark::Stopped | RowMark::StoppedAll => NewMark::Stopped,
             mark @ (RowMark::Waived | RowMark::Last) => NewMark::Waived {
                 quantity: signed(self.unit(assets)?, self.quantity.as_ref(), "quantity")?,
                 cash: signed(self.cash_unit(assets)?, self.cash.as_ref(), "cash")?,
@@ -291,6 +293,10 @@ impl<'a> Row<'a> {
             },
         };
         Ok(Waiver { member, obligation, mark })
+    }
+
+    pub(super) fn stops_one_trade(&self) -> bool {
+        self.mark == Some(RowMark::Stopped)
     }
 
     fn trade_and_members(&mut self, assets: &Assets) -> Result<Cancellation> {

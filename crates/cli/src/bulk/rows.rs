@@ -89,6 +89,7 @@ impl Reading<'_> {
     fn entry(&self, cells: &Cells, number: u64, total: &mut Sum) -> Result<(Entry, Written)> {
         let Self { assets, totals, .. } = *self;
         let mut row = Row::new(cells)?;
+        let stops_one_trade = row.stops_one_trade();
         let flags = [("linked", row.linked), ("hold", row.hold)];
         let entry = Entry {
             reference: row.reference.unwrap_or_else(|| number.into()),
@@ -119,7 +120,7 @@ impl Reading<'_> {
         }
         let [asset, currency] =
             [amounts.quantity, amounts.cash].map(|amount| amount.map(|(_, unit)| unit.asset));
-        Ok((entry, Written { asset, currency }))
+        Ok((entry, Written { asset, currency, stops_one_trade }))
     }
 }
 
