@@ -96,11 +96,13 @@ def test_a_forked_process_has_clients_of_its_own_and_none_needs_closing(network)
 def test_a_client_goes_through_the_proxy_that_the_environment_names(network, monkeypatch):
     with socket.create_server(("127.0.0.1", 0)) as proxy:
         monkeypatch.setenv("TALLYRUN_PROXY", f"http://127.0.0.1:{proxy.getsockname()[1]}")
-        monkeypatch.setenv("no_proxy", "127.0.0.1")
-        asyncio.run(t.Client.open(network.folder).account(1, timeout=PATIENCE))
-        monkeypatch.setenv("no_proxy", "")
-        with pytest.raises(t.DeadlineError, match="through the proxy"):
-            asyncio.run(t.Client.open(network.folder).account(1, timeout=1))
+        for direct in "127.0.0.1", ", ".join(url.split("/")[2] for url in network.urls):
+            monkeypatch.setenv("no_proxy", direct)
+            asyncio.run(t.Client.open(network.folder).account(1, timeout=PATIENCE))
+        for direct in "", "127.0.0.1:1":
+            monkeypatch.setenv("no_proxy", direct)
+            with pytest.raises(t.DeadlineError, match="through the proxy"):
+                asyncio.run(t.Client.open(network.folder).account(1, timeout=1))
         with proxy.accept()[0] as connection:
             assert connection.recv(100).startswith(b"CONNECT 127.0.0.1:")
 

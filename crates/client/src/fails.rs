@@ -16,6 +16,8 @@ use tallyrun_protocol::{
 use crate::{Client, Listed, ReadError};
 
 const ACCOUNTS_AT_ONCE: usize = 64;
+/// A liar could invent pages for ever, so after so many the others must know of the last entry.
+const PAGES_ON_TRUST: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -60,12 +62,20 @@ impl Client {
         };
         let mut filter = ObligationFilter { due: Some(true), ..filter };
         let mut fails = HashMap::new();
+        let (mut source, mut pages) = (self.clone(), 0);
         loop {
-            let Listed { height, list } = self.obligations(filter, within).await?;
+            let Listed { height, list } = source.obligations(filter, within).await?;
             fails.extend(list.iter().filter_map(fail));
             filter.after = list.last().map(|last| last.place);
             if list.len() < ListedObligation::PAGE || last.is_some() && filter.after >= last {
                 return Ok(Listed { height, list: fails });
+            }
+            pages += 1;
+            if let Some(end) = list.last().filter(|_| pages % PAGES_ON_TRUST == 0) {
+                let agreed = self.agreed_obligation(end.obligation.id, within).await;
+                if !agreed.is_ok_and(|found| found.is_some_and(|it| it.place == end.place)) {
+                    source = source.elsewhere(1);
+                }
             }
         }
     }

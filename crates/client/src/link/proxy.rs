@@ -3,7 +3,7 @@
 use std::{env, time::Duration};
 
 use bytes::Bytes;
-use http::{HeaderValue, Request, Uri, header};
+use http::{HeaderValue, Request, Uri, header, uri::Authority};
 use http_body_util::Empty;
 use hyper_util::{client::proxy::matcher::Matcher, rt::TokioIo};
 use tokio::time::timeout;
@@ -24,6 +24,8 @@ pub(super) struct Proxy {
     pub host: Host,
     credentials: Option<HeaderValue>,
     exceptions: Matcher,
+    /// Those that name a port, which the matcher does not know of.
+    exceptions_by_port: Vec<(u16, Matcher)>,
 }
 
 impl Proxy {
@@ -31,15 +33,26 @@ impl Proxy {
         let uri = url.parse()?;
         let is_plain = uri.scheme_str().is_none_or(|scheme| scheme == "http");
         let direct = env::var("no_proxy").or(env::var("NO_PROXY")).unwrap_or_default();
+        let except =
+            |hosts: &str| Matcher::builder().all(url.reveal()).no(hosts).build_strict().ok();
+        let with_a_port = |entry: &str| {
+            let authority: Authority = entry.trim().parse().ok()?;
+            Some((authority.port_u16()?, except(authority.host().trim_matches(['[', ']']))?))
+        };
         is_plain.then_some(Self {
             host: Host::new(uri.host()?, uri.port_u16().unwrap_or(80)),
             credentials: basic_credentials(&uri),
-            exceptions: Matcher::builder().all(url.reveal()).no(direct).build_strict().ok()?,
+            exceptions: except(&direct)?,
+            exceptions_by_port: direct.split(',').filter_map(with_a_port).collect(),
         })
     }
 
     pub(super) fn serves(&self, validator: &Uri) -> bool {
-        self.exceptions.intercept(validator).is_some()
+        let usual = if validator.scheme_str() == Some("https") { 443 } else { 80 };
+        let port = validator.port_u16().unwrap_or(usual);
+        let for_its_port = self.exceptions_by_port.iter().filter(|(named, _)| *named == port);
+        let mut lists = for_its_port.map(|(_, hosts)| hosts).chain([&self.exceptions]);
+        lists.all(|list| list.intercept(validator).is_some())
     }
 
     /// `target` is a host and a port.

@@ -88,6 +88,22 @@ async fn due(client: &Client) -> Vec<ListedObligation> {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_liar_cannot_feed_the_search_for_fails_endless_pages() {
+    let list = |host: usize, path: &str| {
+        if path.starts_with("/v1/parties") {
+            return Some(b"[]".to_vec());
+        }
+        let after = path.split_once("&after=").map(|(_, it)| it.parse::<DuePlace>().unwrap());
+        let first = after.map_or(0, |place| place.index + 1);
+        assert!(first < 100_000, "it has read a hundred pages");
+        let rest = (first..if host == 0 { u32::MAX } else { 2_500 }).map(|it| owed(it, Mark::None));
+        Some(codec::encode(&Vec::from_iter(rest.take(ListedObligation::PAGE))))
+    };
+    let client = simulated::client(&genesis(), hosts(&ALL, list));
+    client.fails([].into(), Default::default(), None, AMPLE).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_liar_neither_alters_nor_hides_nor_invents_an_obligation() {
     let (stopped, unmarked) = (Some(owed(0, Mark::Stopped)), Some(owed(0, Mark::None)));
     for (lie, truth) in [(unmarked, stopped), (None, stopped), (stopped, None)] {
