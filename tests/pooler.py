@@ -23,9 +23,11 @@ class Pooler:
 
     def configure(self, database: str) -> None:
         server = urlsplit(database)
+        name = server.path[1:]
+        target = f"host={server.hostname} port={server.port} dbname={name}"
+        target += f" user={server.username} password={server.password}"
         self.config.write_text(
-            f"[databases]\nbooks = host={server.hostname} port={server.port} "
-            f"dbname={server.path[1:]} user={server.username} password={server.password}\n"
+            f"[databases]\nbooks = {target}\n{name} = {target}\n"
             f"[pgbouncer]\nlisten_addr = 127.0.0.1\nlisten_port = {self._port}\nunix_socket_dir =\n"
             f"auth_type = any\npool_mode = transaction\ndefault_pool_size = {self._size}\n"
             f"max_client_conn = {self._clients}\nadmin_users = anybody\n"

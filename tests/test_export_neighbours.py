@@ -1,8 +1,10 @@
 """An exporter gets along with the database's readers, and with other exporters."""
 
 import contextlib
+import re
 import signal
 import subprocess
+from urllib.parse import urlsplit
 
 import pytest
 
@@ -12,7 +14,14 @@ from exports import copy_of, take_back_to_format_11
 from pooler import pooler_of
 from readers import Postgres, ask
 from test_export_failover import pay
-from test_export_troubles import assert_it_goes_on, exporting, locked, waiting_for
+from test_export_troubles import (
+    assert_it_goes_on,
+    exporting,
+    host_that_can_hang,
+    locked,
+    running,
+    waiting_for,
+)
 
 
 @pytest.fixture(scope="module")
@@ -52,6 +61,48 @@ def test_a_migration_deadlocks_with_no_reader(desk, books, order):
             assert reader.returncode == 0
             assert "deadlock" not in exporter.communicate(timeout=PATIENCE)[1]
             assert exporter.returncode == 0
+
+
+def test_readers_in_opposite_orders_cannot_put_a_migration_off_for_ever(desk, books, tmp_path):
+    take_back_to_format_11(books)
+    views, log = ["balances", "transactions"], tmp_path / "log"
+    with contextlib.ExitStack() as stack, log.open("a") as errors:
+        for nth, order in enumerate([views, views[::-1]] * 3):
+            reads = "".join(f"SELECT count(*), pg_sleep(0.1) FROM {view};\n" for view in order)
+            (script := tmp_path / f"{nth}.sql").write_text(f"BEGIN;\n{reads}COMMIT;\n" * 2_000)
+            command = ["psql", books, "-vVERBOSITY=sqlstate", "-XAtqf", script]
+            reader = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=errors)
+            stack.enter_context(reader)
+            stack.callback(reader.kill)
+            assert reader.stdout.readline()
+        with exporting(desk, f"{books} --until 1") as exporter:
+            assert exporter.wait(2 * PATIENCE) == 0
+    # A deadlock, and the rest of its transaction.
+    assert set(re.findall(r"ERROR: +(\w{5})", log.read_text())) <= {"40P01", "25P02"}
+
+
+@pytest.mark.parametrize("standby", ["behind the pooler", "in the URL"])
+def test_a_server_that_hangs_behind_a_pooler_is_left_and_ends_a_reader(desk, books, standby):
+    server = urlsplit(books).netloc.split("@")[1]
+    with (
+        host_that_can_hang(books) as (host, hung),
+        pooler_of(books.replace(server, host), size=30) as pooler,
+        contextlib.ExitStack() as stack,
+    ):
+        hosts = urlsplit(pooler.url).netloc.split("@")[1] + f",{server}" * (standby == "in the URL")
+        url = f"{books.replace(server, hosts)}?connect_timeout=2"
+        time = desk.client.account(0).proof.checkpoint.time
+        dividend = f"entitlements S1 --at {time} --rate 1 --from 0 --out hung --postgres {url}"
+        exporter = stack.enter_context(exporting(desk, url))
+        assert_it_goes_on(desk, books, exporter)
+        with locked(books, "obligation_events"):
+            reader = stack.enter_context(running(desk, dividend, stderr=subprocess.PIPE))
+            waiting_for(books, "obligation_events")
+            hung.set()
+        if standby == "behind the pooler":
+            pooler.fail_over_to(books)
+        assert_it_goes_on(desk, books, exporter)
+        assert "check the URL" in reader.communicate(timeout=PATIENCE)[1]
 
 
 def test_one_that_has_frozen_in_its_folds_is_ended_with_two_sessions_to_spare(desk, books):

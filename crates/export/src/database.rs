@@ -7,6 +7,7 @@ mod password;
 mod protection;
 mod server;
 mod syntax;
+mod verifier;
 
 use std::{error::Error as _, fmt::Write, path::PathBuf, pin::pin, str::FromStr, time::Duration};
 
@@ -16,7 +17,7 @@ use tokio_postgres::{Config, error::SqlState};
 
 pub(crate) use self::{
     connection::{Activity, Connection, Transaction},
-    server::Server,
+    server::{Forbearance, Server},
 };
 use self::{
     hosts::{Host, SESSION_KINDS},

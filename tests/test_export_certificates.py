@@ -1,0 +1,85 @@
+"""With `sslrootcert`, the export takes the certificates that `psql` takes, and no others."""
+
+import contextlib
+import os
+import shutil
+import subprocess
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from devnet import Devnet, eventually
+from readers import Postgres, ask
+from test_export_connections import export_once
+
+AUTHORITY, PLAIN = "basicConstraints=critical,CA:true", "basicConstraints=CA:false"
+# Each with its common name, issuer, extensions and days. One without extensions is of version 1.
+CERTIFICATES = {
+    "root": ("root", "root", AUTHORITY, 9),
+    "twin": ("root", "twin", AUTHORITY, 9),
+    "middle": ("middle", "root", AUTHORITY, 9),
+    "self": ("any", "self", f"{AUTHORITY}\nsubjectAltName=DNS:localhost", 9),
+    "manual": ("localhost", "manual", AUTHORITY, 9),
+    "expired": ("localhost", "expired", AUTHORITY, -1),
+    "misnamed": ("localhost", "misnamed", f"{AUTHORITY}\nsubjectAltName=DNS:other", 9),
+    "plain": ("localhost", "root", PLAIN, 9),
+    "old": ("localhost", "root", "", 9),
+    "far": ("localhost", "middle", "", 9),
+    "other": ("other", "root", "", 9),
+    "forged": ("localhost", "twin", "", 9),
+    "leaf": ("leaf", "root", PLAIN, 9),
+    "by-leaf": ("localhost", "leaf", "", 9),
+    "by-other": ("localhost", "other", "", 9),
+}
+TAKEN = [("self", "self"), ("manual", "manual"), *((it, "root") for it in ("plain", "old", "far"))]
+REFUSED = [("self", "manual"), ("expired", "expired"), ("misnamed", "misnamed")]
+REFUSED += [(it, "root") for it in ("manual", "other", "forged", "by-leaf", "by-other")]
+
+
+@pytest.fixture(scope="module")
+def network(tmp_path_factory):
+    options = "--accounts", "300", "--validators", "1", "--no-settler"
+    with Devnet(tmp_path_factory.mktemp("network"), *options) as network:
+        yield network
+
+
+@pytest.fixture(scope="module")
+def folder():
+    with tempfile.TemporaryDirectory() as name:
+        folder = Path(name)
+        for own, (subject, issuer, extensions, days) in CERTIFICATES.items():
+            (folder / "extensions").write_text(extensions)
+            kind = "rsa:2048" if own in ("root", "old") else "ec -pkeyopt ec_paramgen_curve:P-256"
+            by = f"-key {own}.key" if issuer == own else f"-CA {issuer}.pem -CAkey {issuer}.key"
+            by += " -extfile extensions" if extensions else ""
+            script = f"""
+                openssl req -new -nodes -newkey {kind} -keyout {own}.key -subj /CN={subject} >csr
+                openssl x509 -req -in csr -days {days} {by} -out {own}.pem
+                cat {own}.key {own}.pem {issuer}.pem >{own}.chain; chmod 600 {own}.chain"""
+            subprocess.run(["sh", "-ec", script], cwd=folder, check=True)
+        for path in [folder, *folder.iterdir()] if os.geteuid() == 0 else []:
+            shutil.chown(path, "postgres")
+        yield folder
+
+
+@pytest.mark.parametrize("version", ["TLSv1.2", "TLSv1.3"])
+def test_it_judges_a_certificate_as_psql_does(network, folder, version):
+    settings = "ssl=on", f"ssl_max_protocol_version={version}"
+    files = [f"ssl_{it}_file={folder}/root.chain" for it in ("cert", "key")]
+    with contextlib.closing(Postgres(*settings, *files)) as postgres:
+        books = postgres.create()
+
+        def verdicts(own: str, authority: str) -> tuple[bool, bool]:
+            plain, chain = f"{books}?sslmode=disable", f"{folder}/{own}.chain"
+            for it in "cert", "key":
+                ask(plain, f"ALTER SYSTEM SET ssl_{it}_file = '{chain}'")
+            ask(plain, "SELECT pg_reload_conf()")
+            eventually(lambda: ask(plain, "SHOW ssl_cert_file") == chain)
+            url = f"{books}?sslmode=verify-full&sslrootcert={folder}/{authority}.pem"
+            status, errors = export_once(network, url)
+            assert status == 0 or "certificate" in errors, errors
+            return subprocess.call(["psql", url, "-Xqc", ""]) == 0, status == 0
+
+        for case in TAKEN + REFUSED:
+            assert verdicts(*case) == (case in TAKEN,) * 2, case
