@@ -51,8 +51,8 @@ All come from reading, or were seen once.
 
 | Part | Lead |
 |---|---|
-| Settler | A few members together, or restarts, may use up the day's work, since each pair gets half of what is left (`budget.rs`) |
-| | A home that serves blocks late held a settler back by 8 s, though no wrong payment came of it |
+| Settler | Five members together could use up the day's work: [LE35](bugs/le35-pairs-use-up-the-work.md). A restart still lets each have half of the rest |
+| | A home that serves blocks 0.9, 3 or 8 s late is left after the first trade, which took up to 4.4 s. One that is 0.45 s late is kept, and trades took 2.8 s instead of 0.6. A hold of 8 s did not show again |
 | | The outside check's ceiling does not fall when a loss is paid (`gains.py`) |
 | Validator | A `FORKED` note that retired keys have caused may stay, if the own checkpoint is pruned |
 | | A source of time that climbs 30 s every 3 s is followed |
@@ -65,6 +65,6 @@ All come from reading, or were seen once.
 | | `audit --backup` does not read the snapshots |
 | | `/v1/endings` answers `null`, and not `pruned`, for an ending in a gap |
 | | A restart forgets known damage, and may then delete a spare snapshot. Computing results again never falls back from a damaged one |
-| Clients | `NO_PROXY=host:port` is not matched. After `set-clock`, a client that signs before its first read gets `Expired` |
-| | A liar may feed `Client::fails` endless pages |
+| Clients | `NO_PROXY=host:port` was not matched: [CL52](bugs/cl52-no-proxy-with-a-port.md). After `set-clock`, a client that signs before its first read gets `Expired` |
+| | A liar could feed `Client::fails` endless pages: [CL51](bugs/cl51-endless-fails.md) |
 | Lab | On real processes, `withholder` and `concealer` still serve history |

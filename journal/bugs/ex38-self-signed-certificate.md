@@ -1,6 +1,6 @@
 # EX38: The export refuses certificates that `psql` takes
 
-State: open
+State: fixed
 
 **Found by** the tester of the export's fixes.
 
@@ -8,6 +8,7 @@ State: open
 
 **Cause.** rustls checks certificates by the rules of the web, which OpenSSL does not.
 
-**What a fix needs.** A verifier of our own, with its checks of names, dates and signatures. None was tried.
+**Fix.** With an authority's file, `verifier.rs` itself checks a certificate that is in that file or of version 1: dates, purposes, signatures, and that each issuer is an authority. All others still go to rustls.
+A certificate without alternative names goes by its common name, as in PostgreSQL's manual. Neither that nor version 1 is taken beside an authority with constraints on names, which are not checked here.
 
-**Test.** `test_a_self_signed_certificate_may_be_its_own_authority` in `tests/test_export_connections.py`. It is expected to fail.
+**Test.** `tests/test_export_certificates.py` compares it with `psql` on five good and eight bad cases, under TLS 1.2 and 1.3.

@@ -8,6 +8,15 @@ State: open
 
 **Cause.** That loss is the house's cover, so its set must pay all that the house owes the member, and a set has at most 950 legs.
 
-**Why it is open.** Any order of several sets creates a debt, which the settler promises not to do: the loss first one of the house, and a gain first raises the member's. So it takes larger sets, or a house that may owe. Neither was built. A `settle` of that loss by hand frees the rest.
+**Why no settler can close it.** Take the first set that settles. Without the loss it pays gains, and raises the member's debt. With the loss, which has no parts, it has room for 999 gains at most, and leaves the house in debt for the rest.
+The settler promises to do neither. The same holds for over 1,000 nets whose values cannot be compared, as in [LE31](le31-loss-in-another-currency.md).
+
+| Option, by reasoning | |
+|---|---|
+| Sets of the ledger's 1,000 legs, for a settler with few keys | It moves the edge from 949 gains to 999 |
+| Several sets in one linked group | An envelope has work for about 1,000 legs in all |
+| Let the loss go first, if the house has the funds for the rest | The settler does not know who the house is. A member with one large gain and 2,000 small losses would show the funds, collect, and fail half of the losses. That trades a wait for a wrong payment |
+
+Both members can consent to that order: a `settle` of the loss by hand frees the rest.
 
 **Test.** `any_number_of_funded_gains_settle_beside_a_loss_that_has_no_parts`, which is expected to fail.

@@ -1,6 +1,6 @@
 # LE21: proceeds in another envelope go to a later trade
 
-State: open
+State: fixed
 
 **Who found it.** The tester of the later fixes of the validator and the settler.
 
@@ -8,6 +8,8 @@ State: open
 
 **Cause.** `take_first_served` keeps the legs that pay from scarce funds, but not the sale that feeds them.
 
-**Why it is open.** No fix has been tried.
+**Fix.** It now keeps the trades and nets that feed them too, and holds each leg to the part that its rank gives it. Trades that get nothing of such proceeds sit the pass out, unless they are in a ring: a later round would find the cash before the earlier trade's next turn.
 
-**Test.** [`le21_proceeds_in_another_envelope.py`](../../tests/known-bugs/le21_proceeds_in_another_envelope.py), which is expected to fail.
+**Test.** `proceeds_go_to_the_earlier_purchase_across_envelopes`, in which 124 of 400 dealers were served wrongly before. The finder's script passed too.
+
+**Cost.** A purchase whose sale is in another envelope takes one more pass. Proceeds that only a set of several legs brings in are not foreseen, and go by rank within that set.

@@ -1,17 +1,25 @@
-# U9: a member can collect a gain, and fail a loss that the settler cannot see or that is not due yet
+# U9: a member can collect a gain, and fail a loss that falls due later
 
 State: open
 
-**Found by** the design of the settler, whose guide has had it as a limit.
+**Found by** the design of the settler. The entry held five faults. A loss [without a price](le30-loss-without-a-price.md) and one [in another currency](le31-loss-in-another-currency.md) are fixed.
+[LE32](le32-gain-that-looks-like-a-trade.md) and [LE33](le33-falsified-price.md) are open, and so is this one.
 
-**How it shows.** A member's bare gain is paid beside an unfunded purchase at a wrong price, if fewer than five counterparties give that security a price. It is also paid if the loss is in another currency, or falls due later, be it only while the plan is on its way.
+**How it shows.** A member is paid a bare gain of 1,000.00, and leaves a bare loss of 2,000.00 unfunded that falls due later, be it only while the plan is on its way.
 
-**Cause.** The ledger has no prices, rates or margin, and a `settle` cannot be made to depend on what else is due.
+**Cause.** The ledger has no margin, and a `settle` cannot be made to depend on what else is booked.
 
-| Weighed | Why not |
-|---|---|
-| Count each purchase without a price as a loss of its cash | That is [LE5](le5-failed-sale-frees-a-gain.md): the house's purchase then keeps it from collecting. It broke 307 of 2,000 seeds |
-| Let each envelope expire before the pair's next date | A net can be booked for the next block, after the plan was signed |
-| Hold gains back against open nets | Those can change until their date and have no price yet, so two settlers would not find the same cover. A gain would wait for up to 31 days |
+**Attempt.** We let the cover count the next day's open nets that are no exchange, as nets that cannot settle yet. The planner ran 60 passes over [the large day](../settler.md#what-settles), beside the 253 such nets of a second day, once each:
 
-**Tests,** expected to fail, in `tests/test_clearing_settler.py`: `test_a_loss_at_a_wrong_price_holds_a_gain_back_in_a_thin_market_too` and `test_a_gain_is_not_planned_before_a_loss_falls_due`.
+| Settled | Exactly the net needs | Scarce funds |
+|---|---|---|
+| As it is | All | 98.51% |
+| With open losses in the cover | 99.994%: **360 nets of 86 of the 100 members stay due** | 98.51% |
+
+So nearly every member that funds what `--funding` asks of it would fail on every day. The house's open losses hold back its gains in the same way. And the rule misses a loss that looks like a purchase, since an open net has no price.
+Counting every open purchase would hold all gains of a member that trades each day, until they lapse.
+
+**Why no settler can close it.** Take two members with the same gain. One books nothing more, and the other books its loss in the block after the gain is paid. Up to that block their histories are the same, and the first must be paid.
+An envelope that expires early changes nothing about that. A hold therefore costs the honest their settlement, and costs a cheat one block's wait. It takes margin that the ledger holds at the booking.
+
+**Test,** expected to fail: `test_a_gain_is_not_planned_before_a_loss_falls_due` in `tests/test_clearing_settler.py`.
