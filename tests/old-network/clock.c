@@ -39,10 +39,15 @@ time_t time(time_t *copy) {
     return now.tv_sec;
 }
 
-// The archive stands for disks that were never copied, so its files must be older than their blocks.
+// Times of birth move with the clock. An archive can stand for disks that were never copied: all that was
+// born before $UNPACKED_AT_NS, by the machine's clock, is then older than any block.
 int statx(int folder, const char *path, int flags, unsigned mask, struct statx *file) {
     __typeof__(statx) *system_statx = dlsym(RTLD_NEXT, "statx");
     int status = system_statx(folder, path, flags, mask, file);
-    if (status == 0) file->stx_btime.tv_sec /= 2;
+    if (status != 0) return status;
+    const char *unpacked = getenv("UNPACKED_AT_NS");
+    struct statx_timestamp *born = &file->stx_btime;
+    if (unpacked && born->tv_sec * 1000000000 + born->tv_nsec <= atoll(unpacked)) born->tv_sec /= 2;
+    else born->tv_sec += shift_s;
     return status;
 }
