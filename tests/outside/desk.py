@@ -76,6 +76,7 @@ class Desk:
                     s.send(*s.orderly())
                 if tick % 30 == 0:
                     s.send(*s.lopsided())
+                    s.send(*s.top_up())
                 if tick % 2 == 0:
                     net.spawn(s.look(net.anyone()))
         finally:
@@ -153,6 +154,10 @@ class Desk:
         rows += [*owes(pays, HOUSE, 1000), *owes(lacks_shares, HOUSE, 1000, shares=1), book(HOUSE, lacks_cash, share, 1, 10**10)]
         rows += [*owes(fails_a_sale, HOUSE, 4000, shares=1), book(fails_a_sale, HOUSE, 903, 30, 9000)]
         return linked(*rows), [VENUES[0]]
+
+    def top_up(s):
+        """The general load may have swept these accounts, and a house without cash pays no gain, early or late."""
+        return [(0, 9, account, 0, 30_000, 0) for account in (HOUSE, MEMBERS[0] + 100)], [9]
 
     def appoint_the_rival(s):
         members = [it % 100 for it in (HOUSE, *MEMBERS)]
