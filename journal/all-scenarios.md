@@ -2,6 +2,21 @@
 
 CI runs the scenarios small, and without their limits on time. `.ci/all-scenarios` runs them whole. This is what it has shown so far.
 
+## A limit on recovery for three more
+
+`mayhem`, `mixed-execution` and `power-loss` passed with recoveries of up to 22 s, since they set no limit. They now expect `healing_ms` below 5,000. `recovery_ms` would not do for the first two, since it counts
+from a fault's end although a partition goes on for up to 4 s. These runs were of 8d4a58a3, at full size on four cores. The figures are those of their reports that the new limit takes.
+
+| Scenario | Seed | Healings | Over 5 s, in ms | |
+|---|---|---|---|---|
+| `power-loss` | 1158979996 | 3 | None; the worst took 3,267 | |
+| `mayhem` | 34567201 | 13 | **5,105 and 5,211** | |
+| `mixed-execution` | 170418655 | 13 | **34,353, 26,843 and 21,398**, and the checker reported P4 | Compilers could use the same cores |
+| The same again | 170418655 | 13 | **13,638 and 6,572** | The cores were about 87% busy, and full during that recovery |
+
+In `mixed-execution` five validators lose their disks, and soon afterwards all 16 are killed. All then execute the chain again from the genesis, on a quarter of a core each, and the later figures are the rest of that one recovery.
+That fits [C21](bugs/c21-hundred-recover-late.md). We have not shown that they pass with cores to spare.
+
 ## At their default size, at 5e13d62
 
 62 scenarios ran once each, on two to seven cores of a Xeon whose other cores were compiling and testing. **37 met all their limits, and 25 did not. One of those, `costly`, also broke P5.** None lost data or gave a wrong answer.

@@ -109,6 +109,8 @@ party gets to see half, and the first results earn more only after 0.8 s. Twice 
 **The formula had no term for the rate.** Memory rises by 120 MiB a second for the first seven seconds, and then by 50. The difference fits the notices of the 40 kept blocks and the changes that wait for a delta. After seven seconds a validator had
 436 MiB at 68,000 transactions a second, and 1,276 at 340,000, which was 1.15 of the formula. Without the larger state that is about 2,500 bytes for each transaction a second. Later the slack in the instructions' figures hides it.
 The manual now adds those bytes above 200,000 transactions a second, so at the scenario's own rate the limit is what it was. A run of 36 s on 32 cores (36cd4acb, seed 4057330206) then reached 0.85. Validators take no less than before.
+**The lab's limit is the old formula again.** The term was fitted to the run that had failed, through two rates, and checked only at one of those. Nobody has shown that the memory is bounded by it.
+The manual keeps it as advice. So `whole-day --rate 200000` misses that limit again (U21); it has not been run since.
 Doing without huge pages saved 80 MiB, and giving freed memory back sooner 16. Keeping fewer blocks would save up to 270, but a member that was a second behind would then cost a whole block's unpacking for each page.
 
 The folder took 9 to 13 GB although its budget is 2,000 MiB. Retention keeps all blocks since the older snapshot, and snapshots of this size last for two minutes.

@@ -58,6 +58,8 @@ pub(crate) enum Metric {
     MemoryShareOfFormula,
     // Of the whole run.
     RecoveryMs,
+    /// The same, only of the faults whose end heals the network. This is what P4 promises.
+    HealingMs,
     LongestCommitGapMs,
     Timeouts,
     TimeoutShare,

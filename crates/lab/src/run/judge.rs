@@ -6,7 +6,7 @@ use super::{
     arrivals::DOMINANT,
     expect::{Expectation, Judgement, Metric},
     findings::Findings,
-    plan::Plan,
+    plan::{Episode, Plan},
     report::{Report, Timeline},
     tally::Tally,
     window::{Window, worst},
@@ -110,6 +110,13 @@ impl Metric {
             Self::Unanswered => Some(all.unanswered() as f64),
             Self::RecoveryMs => {
                 worst(report.recovery_ms.iter().map(|ms| Some(ms.unwrap_or(f64::INFINITY))))
+            }
+            Self::HealingMs => {
+                // Across machines the lab does not know when an external fault has ended.
+                let ends_on_time = |it: &Episode| !it.fault.external || report.machines == 1;
+                let recoveries = plan.setbacks().zip(&report.recovery_ms);
+                let healings = recoveries.filter(|(it, _)| plan.heals(it) && ends_on_time(it));
+                worst(healings.map(|(_, ms)| Some(ms.unwrap_or(f64::INFINITY))))
             }
             Self::LongestCommitGapMs => Some(report.longest_commit_gap_ms as f64),
             Self::Timeouts => Some(report.timeouts as f64),

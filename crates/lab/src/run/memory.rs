@@ -8,13 +8,9 @@ const ACCOUNT_BYTES: u64 = 100;
 const HOLDING_BYTES: u64 = 50;
 const PENDING_INSTRUCTION_BYTES: u64 = 500;
 const ENDED_INSTRUCTION_BYTES: u64 = 200;
-/// The base has room for the recent blocks of so many transactions a second. Each further one takes these bytes.
-const BASE_RATE: u64 = 200_000;
-const RATE_BYTES: u64 = 2_500;
 
-fn formula_bytes(census: &Census, rate: u64) -> u64 {
+fn formula_bytes(census: &Census) -> u64 {
     BASE_BYTES
-        + RATE_BYTES * rate.saturating_sub(BASE_RATE)
         + ACCOUNT_BYTES * census.accounts
         + HOLDING_BYTES * census.holdings
         + PENDING_INSTRUCTION_BYTES * census.pending_instructions
@@ -23,12 +19,10 @@ fn formula_bytes(census: &Census, rate: u64) -> u64 {
 
 /// For each second of the load, the most that the formula has come to by its end.
 pub(crate) fn formula_mib(findings: &Findings) -> Vec<f64> {
-    let seconds = findings.rss_kib.len();
-    let rate = findings.delivered.iter().take(seconds).sum::<u64>() / seconds.max(1) as u64;
     let most_until = |most: &mut u64, second| {
         let census = findings.verdict.census.get(&second);
-        *most = census.map_or(0, |census| formula_bytes(census, rate)).max(*most);
+        *most = census.map_or(0, formula_bytes).max(*most);
         Some(*most as f64 / f64::from(1 << 20))
     };
-    (0..seconds as u64).scan(BASE_BYTES, most_until).collect()
+    (0..findings.rss_kib.len() as u64).scan(BASE_BYTES, most_until).collect()
 }
