@@ -16,6 +16,27 @@ whether healthy validators leave requests unanswered (U17). P4 was timed by the 
 | The ceiling of a debt falls when a loss is paid | A window of time would have to be 72 s, for `--max-age` and the horizon. But a plan knew of all its legs, so it may have missed only what came after the last of them fell due |
 | The house's 13 accounts are in the general load again, and their nets no longer count towards what a run must reach | They alone met "parts", "sets" and five more of those counts |
 
+**Two of our own rules were wrong at first.** Without a top-up the general load left the house too poor to pay any gain early, and a planted fault was missed. And five calls in `grouped` ended with `expiry_too_far`
+just after an outage, as the guide says that they may. A member now calls again, within the same 5 s.
+
+These are the old seeds on 8d4a58a3. Times are in seconds, with a sound quorum. Compilers shared the cores at times.
+
+| For | Run | Seed | Cores | Verdict | Longest gap | Slowest call |
+|---|---|---|---|---|---|---|
+| U17 | `healing_bare -n 10` | 826472827 | 4 | Clean, and so it was with the old check | 2.5 | 3.1 |
+| U17 | `healing_epoch_bare -n 7` | 826472826 | 4 | Clean | 1.9 | 2.3 |
+| U25 | `dead_home` | 33863069 | 2 | Clean | 1.1 | 1.9 |
+| U25 | `grouped` | 277880304 | 2 | Clean, once members called again | 2.4 | 2.5 |
+| U25 | `epochs --closed` | 826472815 | 2 | Clean. It took 387 s, most of them to judge its 43 planted faults | 1.7 | 2.1 |
+| | `small_budget --churn` | 11 | 2 | **11 answers without a proof, and 36 requests unanswered** | 1.2 | 3.6 |
+| | `clearing` | 77 | 2 | **The settlers left 23 funded trades** | 1.2 | 1.4 |
+| | `clearing`, twice | 77 | 4 | Clean | 1.3 | 1.9 |
+
+- **U17.** No request went unanswered in any run on four cores. The 36 are real: all fell in four seconds in which four validators had one core, which was full. 100 validators were not tried.
+- **The answers without a proof** were all `unknown`, and all came between an epoch's last block and the next one's first certificate, which took 0.1 to 1.0 s. A validator states an expiry only
+  by a block of its present epoch (`fate_without_place`), and does not wait for one. So retention is not the cause, and a client must ask again. The rule is unchanged, and fails with `--churn`.
+- **The funded trades** are not traced. After a set was refused as `unauthorized`, their settler got nothing more into a block for the last 7 s of the load, on a core that was 96% busy.
+
 ## The twelfth run
 
 **It is complete, and not clean: three runs were inconclusive, and one of them broke P4 when it was repeated.** It was on the release build and the jars that CI had made of cdc0e43, with a fresh seed.

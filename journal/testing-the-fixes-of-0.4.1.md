@@ -53,12 +53,12 @@ All come from reading, or were seen once.
 |---|---|
 | Settler | Five members together could use up the day's work: [LE35](bugs/le35-pairs-use-up-the-work.md). A restart still lets each have half of the rest |
 | | A home that serves blocks 0.9, 3 or 8 s late is left after the first trade, which took up to 4.4 s. One that is 0.45 s late is kept, and trades took 2.8 s instead of 0.6. A hold of 8 s did not show again |
-| | The outside check's ceiling does not fall when a loss is paid (`gains.py`) |
+| | The outside check's ceiling does not fall when a loss is paid (`gains.py`). Now it does |
 | Validator | A `FORKED` note that retired keys have caused may stay, if the own checkpoint is pruned |
 | | A source of time that climbs 30 s every 3 s is followed |
 | | Liars can name an honest validator's address, and use up its handshakes |
 | | Parked proposals in a leader's name cost 5 views in 110 kills, against none without them |
-| | `small_budget --churn` gave seven answers without a proof |
+| | `small_budget --churn` gave seven answers without a proof. They come [as an epoch ends](outside-check.md#the-check-without-excuses) |
 | | After a second chain is given up, a liar may stop the chosen one by replaying a QC of the other. Release 0.4.0 ignores a `FORKED` note |
 | | A liar may confirm a clock that has booted slow, and then fall silent |
 | | On a full disk, a slow clock may make an original folder count as a copy (`Judge::fetching`) |
