@@ -98,3 +98,57 @@ def test_a_node_that_signs_nothing_has_its_commits_on_disk_all_the_same(desk):
     paid = desk.json(f"transfer 1 USD --from 0 --to 1 {desk.key(0)}")
     audit = "audit --config validator-3/config.toml"
     eventually(lambda: desk.json(audit)["height"] >= paid["height"])
+
+
+def restore(desk, validator):
+    home = desk.network.folder / f"validator-{validator}"
+    shutil.rmtree(home / "data")
+    shutil.copytree(home / "copy", home / "data")
+    desk.network.start(validator)
+    status(desk, validator)
+
+
+def test_a_survivor_that_has_met_a_second_chain_goes_on_with_its_own_once_that_is_chosen(desk):
+    network, others, survivor = desk.network, (0, 1, 2), 3
+    for validator in others:
+        back_up(desk, validator)
+    parted = status(desk, survivor)["committed"]
+    eventually(lambda: status(desk, survivor)["committed"] > parted + 40)
+    paid = desk.json(f"transfer 1 USD --from 0 --to 1 {desk.key(0)}")
+    audit = "audit --config validator-3/config.toml"
+    eventually(lambda: desk.json(audit)["height"] >= paid["height"])
+    for validator in others:
+        network.kill(validator)
+    last = status(desk, survivor)
+    network.kill(survivor)
+
+    # A start costs views, so this chain reaches a later view while it is still the shorter one.
+    for validator in others:
+        restore(desk, validator)
+    for validator in 2, 1:
+        desk.run(f"confirm --config validator-{validator}/config.toml")
+    for restarted in others * 2:
+        for validator in others:
+            network.wait_until_healthy(validator)
+        network.kill(restarted)
+        network.start(restarted)
+    network.wait_until_healthy(2)
+    eventually(lambda: status(desk, 1)["view"] > last["view"] + 6)
+    committed = status(desk, 1)["committed"]
+    eventually(lambda: status(desk, 1)["committed"] > committed)
+    network.kill(0)
+    print("heights:", last["committed"], "against", status(desk, 1)["proposed"])
+    network.start(survivor)
+    eventually(lambda: any((network.folder / "validator-3/data").glob("FORKED-rival-*")))
+
+    for validator in 1, 2, survivor:
+        network.kill(validator)
+    assert desk.json("choose-chain --config validator-3/config.toml")["height"] >= paid["height"]
+    for validator in others:
+        restore(desk, validator)
+    network.start(survivor)
+    for validator in survivor, 2:
+        desk.run(f"confirm --config validator-{validator}/config.toml")
+    for validator in range(4):
+        network.wait_until_healthy(validator)
+    assert desk.json(f"result {paid['id']} --validator 0")["height"] == paid["height"]

@@ -4,7 +4,7 @@ use std::{path::Path, sync::Arc};
 
 use parking_lot::Mutex;
 use tallyrun_consensus::{Record, Recovered, Safety};
-use tallyrun_protocol::{BlockResults, Checkpoint, Digest, Height, Timestamp, ValidatorId};
+use tallyrun_protocol::{BlockResults, Checkpoint, Digest, Height, Qc, Timestamp, ValidatorId};
 
 use crate::{
     Error, Heights, Reader, Result, Results,
@@ -99,6 +99,12 @@ impl Store {
     /// The damage at which [`Recovered::epochs`] ends, if it does. The proofs from there on must be appended again.
     pub fn lost_proof(&self) -> Option<&Error> {
         self.chain.lost_proof.as_ref()
+    }
+
+    /// The QC of the last committed block, and each that was stored as the highest since about its commit. Call it
+    /// before anything is appended.
+    pub fn recent_qcs(&self) -> Result<Vec<Qc>> {
+        self.chain.recent_qcs()
     }
 
     pub fn disk(&self) -> Disk {

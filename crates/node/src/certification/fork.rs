@@ -25,7 +25,7 @@ pub(crate) struct Fork {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display, strum::EnumString)]
 #[strum(serialize_all = "snake_case")]
 pub(crate) enum Sign {
-    /// A quorum of the epoch has committed another block at that height.
+    /// A quorum of the epoch has gone on without it.
     Rival,
     /// The epoch's closing block does not descend from it.
     End,
@@ -47,7 +47,7 @@ impl Fork {
         Some(Self { sign, epoch, height, block })
     }
 
-    pub(super) fn noted_in(data: &Path) -> io::Result<Option<Self>> {
+    pub(crate) fn noted_in(data: &Path) -> io::Result<Option<Self>> {
         let entries = fs::read_dir(data)?.collect::<io::Result<Vec<_>>>()?;
         let notes = entries.iter().filter_map(|entry| Self::parse(entry.file_name().to_str()?));
         Ok(notes.max_by_key(|fork| fork.sign == Sign::End))
@@ -62,7 +62,7 @@ impl Fork {
         Ok(())
     }
 
-    pub(super) fn file_name(&self) -> String {
+    pub(crate) fn file_name(&self) -> String {
         let Self { sign, epoch, height, block } = self;
         format!("FORKED-{sign}-{epoch}-{height}-{block}")
     }
@@ -83,7 +83,7 @@ impl fmt::Display for Fork {
         let Self { sign, epoch, height, .. } = self;
         write!(f, "this validator's chain differs from another: its block at height {height} ")?;
         match sign {
-            Sign::Rival => write!(f, "has a rival that a quorum of epoch {epoch} has committed"),
+            Sign::Rival => write!(f, "is not on the chain with which a quorum of epoch {epoch} has gone on"),
             Sign::End => write!(f, "does not lead to the proven end of epoch {epoch}"),
             Sign::Snapshot => write!(f, "does not lead to the snapshot that it has taken"),
         }

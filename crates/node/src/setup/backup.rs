@@ -7,7 +7,7 @@ use std::{collections::HashMap, iter::successors, path::Path};
 
 use anyhow::{Result, ensure};
 use tallyrun_consensus::Recovered;
-use tallyrun_protocol::{Block, Committee, Epochs, Height, validity::genesis_block};
+use tallyrun_protocol::{Block, Committee, Epochs, Height, Qc, validity::genesis_block};
 use tallyrun_store::Reader;
 
 use crate::setup::{config::Config, genesis_file, identity, key_epochs::KeyEpochs};
@@ -44,19 +44,22 @@ pub fn check_backup(config: &Config, folder: &Path) -> Result<Height> {
 }
 
 /// Otherwise it would tell the others of an earlier block, or of none.
-fn knows_its_root(disk: &Recovered, root: &Block) -> bool {
+pub(crate) fn knows_its_root(disk: &Recovered, root: &Block) -> bool {
     disk.safety.as_ref().is_some_and(|safety| {
         let view = safety.certificates.qc.as_ref().map(|qc| qc.view).unwrap_or_default();
         (safety.epoch, view) >= (root.epoch, root.view)
     })
 }
 
-fn reaches_its_qc(disk: &Recovered, root: &Block) -> bool {
+pub(crate) fn reaches_its_qc(disk: &Recovered, root: &Block) -> bool {
     let Some(safety) = &disk.safety else { return true };
     let qc = safety.certificates.qc.as_ref();
-    let Some(qc) = qc.filter(|qc| (safety.epoch, qc.view) > (root.epoch, root.view)) else {
-        return true;
-    };
+    qc.filter(|qc| (safety.epoch, qc.view) > (root.epoch, root.view))
+        .is_none_or(|qc| holds_all_below(disk, root, qc))
+}
+
+/// Whether the folder has every block and batch from `root` up to a later block's QC.
+pub(crate) fn holds_all_below(disk: &Recovered, root: &Block, qc: &Qc) -> bool {
     let blocks: HashMap<_, _> = disk.blocks.iter().map(|block| (block.id(), block)).collect();
     let parents: HashMap<_, _> =
         disk.batches.iter().map(|batch| (batch.id(), batch.parent)).collect();
@@ -74,7 +77,7 @@ fn reaches_its_qc(disk: &Recovered, root: &Block) -> bool {
 mod tests {
     use tallyrun_consensus::{Certificates, Safety};
     use tallyrun_protocol::{
-        Aggregate, Batch, BatchBody, BlockBody, Epoch, Qc, Signature, Timestamp, Tip, ValidatorId,
+        Aggregate, Batch, BatchBody, BlockBody, Epoch, Signature, Timestamp, Tip, ValidatorId,
         bls, development,
     };
 

@@ -139,6 +139,21 @@ impl Chain {
         self.log.spill()
     }
 
+    pub(crate) fn recent_qcs(&self) -> Result<Vec<Qc>> {
+        let mut qcs = Vec::new();
+        if let Some(root) = &self.root {
+            qcs.extend(self.log.read::<(Label, Block, Option<Qc>)>(root.place)?.2);
+        }
+        self.log.scan_around(self.height(), |record| {
+            if let Ok((Label::Safety, body)) = postcard::take_from_bytes(record)
+                && let Ok(safety) = postcard::from_bytes::<Safety>(body)
+            {
+                qcs.extend(safety.certificates.qc.filter(|qc| qcs.last() != Some(qc)));
+            }
+        })?;
+        Ok(qcs)
+    }
+
     fn height(&self) -> Height {
         self.root.as_ref().map_or(Height(0), |root| root.commit.height)
     }
