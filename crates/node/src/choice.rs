@@ -11,10 +11,10 @@ use tallyrun_protocol::{Block, Committee, Epoch, Height, Qc, validity::genesis_b
 use tallyrun_store::{Reader, Store};
 
 use crate::{
+    backup::{holds_all_below, knows_its_root, reaches_its_qc},
     certification::fork::{Fork, Sign},
     node::store_config,
     setup::{
-        backup::{holds_all_below, knows_its_root, reaches_its_qc},
         config::Config,
         identity::{self, Identity},
         origin,
@@ -39,7 +39,9 @@ pub fn choose_chain(config: &Config) -> Result<Choice> {
     let first = genesis_block(&genesis, &Committee::new(&genesis)?);
     let root = disk.root.as_ref().unwrap_or(&first);
     ensure!(
-        epochs.latest_checkpoint().is_none_or(|end| end.epoch < root.epoch || end.block == root.id())
+        epochs
+            .latest_checkpoint()
+            .is_none_or(|end| end.epoch < root.epoch || end.block == root.id())
             && Fork::noted_in(data)?.is_none_or(|fork| fork.sign == Sign::Rival),
         "the chain in {shown} cannot be chosen: it does not reach the proven end of its epoch, or \
          has taken another chain's snapshot; keep the folder"

@@ -22,6 +22,8 @@ const LAYERS: &[&str] = &[
     "reload",
     "shared",
     "node",
+    "backup",
+    "choice",
     "process",
     "devnet",
 ];

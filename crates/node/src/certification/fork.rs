@@ -83,7 +83,9 @@ impl fmt::Display for Fork {
         let Self { sign, epoch, height, .. } = self;
         write!(f, "this validator's chain differs from another: its block at height {height} ")?;
         match sign {
-            Sign::Rival => write!(f, "is not on the chain with which a quorum of epoch {epoch} has gone on"),
+            Sign::Rival => {
+                write!(f, "has a rival chain, which a quorum of epoch {epoch} follows")
+            }
             Sign::End => write!(f, "does not lead to the proven end of epoch {epoch}"),
             Sign::Snapshot => write!(f, "does not lead to the snapshot that it has taken"),
         }

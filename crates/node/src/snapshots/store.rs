@@ -18,8 +18,8 @@ use std::{
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use rustix::io::Errno;
-use tallyrun_protocol::{Genesis, Height, ValidatorId};
-use tallyrun_state::{Delta, DeltaFile, Seal, SnapshotError, SnapshotFile, State};
+use tallyrun_protocol::{Digest, Genesis, Height, ValidatorId};
+use tallyrun_state::{Delta, DeltaFile, SavedState, Seal, SnapshotError, SnapshotFile, State};
 use tallyrun_store::{Heights, Reader};
 
 use super::{
@@ -44,6 +44,8 @@ pub(crate) struct SnapshotStore {
     changing: Mutex<()>,
     /// Without it, no spares are kept.
     history: Option<Reader>,
+    /// The heights that have not been read since the start, which forgets what was known to be damaged.
+    unread: Mutex<Heights>,
 }
 
 /// Where a snapshot that is being written comes from. There can be one draft of each kind.
@@ -79,12 +81,18 @@ impl SnapshotStore {
             files: Mutex::default(),
             changing: Mutex::default(),
             history: None,
+            unread: Mutex::default(),
         }
     }
 
     /// It keeps spares for the gaps in this history.
     pub(crate) fn beside(self, history: Reader) -> Self {
-        Self { history: Some(history), ..self }
+        Self { unread: history.with_results().into(), history: Some(history), ..self }
+    }
+
+    pub(crate) fn has_read_all_but(&self, left: &Heights) {
+        let mut unread = self.unread.lock();
+        *unread = unread.intersection(left);
     }
 
     /// Deletes drafts, and moves aside the files whose index is damaged. The snapshots that it keeps are durable.
@@ -216,6 +224,23 @@ impl SnapshotStore {
         Ok(None)
     }
 
+    /// The height of the newest snapshot whose chunks all match its manifest. Changes nothing.
+    pub(crate) fn newest_sound(&self, network: Digest) -> Result<Option<Height>> {
+        let check = |path: &Path| {
+            let file = Arc::new(SnapshotFile::open(path)?);
+            let saved = SavedState::new(network, file.clone(), Vec::new())?;
+            (0..saved.chunk_count()).try_for_each(|index| saved.check(index))?;
+            Ok(file.seal().map(|_| height(&file)))
+        };
+        let paths = self.paths(&self.dir)?;
+        for path in paths.iter().rev().filter(|path| has_extension(path, EXTENSION)) {
+            if let Some(height) = unless_damaged(check(path))?.flatten() {
+                return Ok(Some(height));
+            }
+        }
+        Ok(None)
+    }
+
     /// Deletes all snapshots but the newest, and says where to write the draft of the next.
     pub(crate) fn make_room(&self, origin: Origin) -> Result<PathBuf> {
         fs::create_dir_all(&self.dir)?;
@@ -311,7 +336,8 @@ impl SnapshotStore {
     fn keep_only_the_newest(&self) -> io::Result<()> {
         let kept = self.files.lock().kept.clone();
         for old in &kept[..kept.len().saturating_sub(1)] {
-            let (path, is_needed) = (self.path(height(old)), self.is_below_a_gap(height(old)));
+            let (path, is_needed) =
+                (self.path(height(old)), self.is_below_a_gap(height(old), &Heights::default()));
             self.files.lock().kept.remove(0);
             if !is_needed {
                 fs::remove_file(path)?;
@@ -328,13 +354,13 @@ impl SnapshotStore {
         Ok(())
     }
 
-    /// Whether a height is lacking between this snapshot and the next, to which retention has left the way.
-    fn is_below_a_gap(&self, snapshot: Height) -> bool {
+    /// Whether a height is lacking or doubted between this snapshot and the next, to which retention has left the way.
+    fn is_below_a_gap(&self, snapshot: Height, doubted: &Heights) -> bool {
         let next =
             self.files.lock().all().map(|file| height(file)).filter(|&it| it > snapshot).min();
         self.history.as_ref().zip(next).is_some_and(|(history, next)| {
-            let lacking =
-                Heights::from_iter([snapshot + 1..=next]).without(&history.whole_heights());
+            let lacking = Heights::from_iter([snapshot + 1..=next])
+                .without(&history.whole_heights().without(doubted));
             lacking.count() > 0 && history.floor() <= snapshot + 1
         })
     }
@@ -342,10 +368,11 @@ impl SnapshotStore {
     /// Deletes those whose gaps have been filled, or which retention has passed.
     pub(crate) fn release_spares(&self) -> io::Result<()> {
         let spares = self.files.lock().spares.clone();
+        let unread = self.unread.lock().clone();
         // With no snapshot above one, it cannot be told what it is needed for.
         for spare in spares.iter().filter(|it| Some(height(it)) < self.newest()) {
             let _alone = self.changing.lock();
-            if !self.is_below_a_gap(height(spare)) {
+            if !self.is_below_a_gap(height(spare), &unread) {
                 self.files.lock().spares.retain(|other| !Arc::ptr_eq(other, spare));
                 fs::remove_file(spare.path())?;
             }

@@ -13,7 +13,7 @@ use std::{
 
 use futures::{StreamExt, stream};
 use tallyrun_consensus::Message;
-use tallyrun_node::{Hooks, audit, config::History};
+use tallyrun_node::{Hooks, audit, check_backup, config::History};
 use tallyrun_protocol::{
     AssetId, CertifiedBlock, Entry, Envelope, Height, Transaction, api::Fate, development,
 };
@@ -431,4 +431,57 @@ async fn a_damaged_snapshot_is_replaced_though_the_chain_has_stalled_on_an_uncer
         grow(&network, validator).await;
         assert_eq!(cash(&network, validator).await, OPENING_CASH - 25);
     }
+}
+
+#[tokio::test]
+async fn a_pruned_folder_without_a_sound_snapshot_makes_no_backup() {
+    let mut network = running(pruning()).await;
+    pruned_past(&network, 3, Height(1)).await;
+    let config = network.config(3).clone();
+    network.stop(3);
+    while let Err(objection) = check_backup(&config, &config.data) {
+        assert!(objection.to_string().contains("that it does not hold"), "{objection:#}");
+        network.start_the_rest().await;
+        network.stop(3);
+    }
+    for (_, file) in snapshots(&config.data) {
+        flip(&file, fs::read(&file).unwrap().len() / 2);
+    }
+    let objection = check_backup(&config, &config.data).unwrap_err();
+    assert!(objection.to_string().contains("no sound snapshot"), "{objection:#}");
+}
+
+#[tokio::test]
+async fn results_are_computed_from_an_earlier_state_if_the_snapshot_below_them_is_damaged() {
+    let mut network = Network::lay_out(1);
+    let (data, mut paid) = (network.config(0).data.clone(), None);
+    // Each start saves a snapshot or more, and the payment must lie between the two that are left.
+    let (envelope, height) = loop {
+        let kept = snapshots(&data);
+        if let Some((envelope, height)) = paid.take()
+            && matches!(&kept[..], [older, newer] if older.0 < height && height <= newer.0)
+        {
+            break (envelope, height);
+        }
+        network.config(0).history = History::default();
+        network.start_the_rest().await;
+        let envelope = network.payment(25, 100_000);
+        let height = network.settle(0, &envelope).await.height();
+        network.stop(0);
+        network.config(0).history =
+            History { snapshot_period_ms: 1_000.try_into().unwrap(), ..frequent() };
+        network.start_the_rest().await;
+        snapshot_above(&mut network, 0, height).await;
+        network.stop(0);
+        paid = Some((envelope, height));
+    };
+    let older = snapshots(&data).remove(0).1;
+    flip(&older, fs::read(&older).unwrap().len() / 2);
+    damage(&data.join("results"), &envelope.id().0);
+
+    network.config(0).history = History::default();
+    network.start_the_rest().await;
+    until_gauge(&network, 0, "unchecked_heights", |left| left == 0).await;
+    until_gauge(&network, 0, "missing_heights", |missing| missing == 0).await;
+    assert!(read_chain(&network, 0, height).await.contains(&envelope));
 }

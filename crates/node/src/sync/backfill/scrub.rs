@@ -29,6 +29,10 @@ impl Scrub {
         Self { history, unread, began: Instant::now(), gauge }
     }
 
+    pub(super) fn unread(&self) -> &Heights {
+        &self.unread
+    }
+
     /// The latest heights come first, in the order in which gaps are filled.
     pub(super) fn step(&mut self) {
         let (started, held) = (Instant::now(), self.history.with_results());

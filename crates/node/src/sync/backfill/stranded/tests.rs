@@ -158,3 +158,21 @@ fn validators_that_hold_a_gap_between_them_each_serve_all_of_it() {
         assert_eq!(validator.fill(1, Some(&peer)), "1 to 4");
     }
 }
+
+#[test]
+fn after_a_restart_a_spare_stays_until_the_heights_above_it_have_been_read() {
+    let chain = Chain::new();
+    let validator = Validator::new(&chain).stranding(&[&[3, 4]]);
+    [2, 4, 6].into_iter().for_each(|height| validator.save_snapshot(height));
+    assert_eq!(validator.fill(1, None), "3 to 4");
+
+    let restarted = SnapshotStore::new(validator.dir.path()).beside(validator.store.reader());
+    restarted.open().unwrap();
+    let spare = validator.dir.path().join("snapshots/000000000002.snapshot.spare");
+    for last_unread in [4, 3, 2] {
+        assert!(spare.exists());
+        restarted.has_read_all_but(&Heights::from_iter([Height(1)..=Height(last_unread)]));
+        restarted.release_spares().unwrap();
+    }
+    assert!(!spare.exists());
+}

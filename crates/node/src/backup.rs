@@ -5,12 +5,15 @@
 
 use std::{collections::HashMap, iter::successors, path::Path};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use tallyrun_consensus::Recovered;
 use tallyrun_protocol::{Block, Committee, Epochs, Height, Qc, validity::genesis_block};
-use tallyrun_store::Reader;
+use tallyrun_store::{Error, Reader};
 
-use crate::setup::{config::Config, genesis_file, identity, key_epochs::KeyEpochs};
+use crate::{
+    setup::{config::Config, genesis_file, identity, key_epochs::KeyEpochs},
+    snapshots::SnapshotStore,
+};
 
 /// Returns the last height that has committed in `folder`, which is a copy of the config's data folder or that itself.
 pub fn check_backup(config: &Config, folder: &Path) -> Result<Height> {
@@ -22,7 +25,9 @@ pub fn check_backup(config: &Config, folder: &Path) -> Result<Height> {
     identity::extend(&mut epochs, disk.epochs.clone())?;
     KeyEpochs::new(config, genesis.network()).read(&mut epochs)?;
 
-    let executed = *Reader::inspect(folder, genesis.network())?.executed_heights().end();
+    let history = Reader::inspect(folder, genesis.network())?;
+    let executed = *history.executed_heights().end();
+    let snapshots = SnapshotStore::new(folder);
     let (folder, height) = (folder.display(), root.height);
     let end = epochs.latest_checkpoint().map_or(Height(0), |end| end.height);
     ensure!(
@@ -40,6 +45,15 @@ pub fn check_backup(config: &Config, folder: &Path) -> Result<Height> {
         "no network can go on from {folder} alone: it proves blocks after height {height} that it \
          does not hold; copy the data folder again once its validator has caught up"
     );
+    let saved = snapshots.newest_sound(genesis.network())?.unwrap_or_default();
+    for needed in (saved.0 + 1..=height.0).map(Height) {
+        history.committed(needed).and_then(|it| it.ok_or(Error::Pruned)).with_context(|| {
+            format!(
+                "no network can go on from {folder} alone: it has no sound snapshot after height \
+                 {saved}, and cannot read the block of height {needed}"
+            )
+        })?;
+    }
     Ok(height)
 }
 
@@ -77,8 +91,8 @@ pub(crate) fn holds_all_below(disk: &Recovered, root: &Block, qc: &Qc) -> bool {
 mod tests {
     use tallyrun_consensus::{Certificates, Safety};
     use tallyrun_protocol::{
-        Aggregate, Batch, BatchBody, BlockBody, Epoch, Signature, Timestamp, Tip, ValidatorId,
-        bls, development,
+        Aggregate, Batch, BatchBody, BlockBody, Epoch, Signature, Timestamp, Tip, ValidatorId, bls,
+        development,
     };
 
     use super::*;
