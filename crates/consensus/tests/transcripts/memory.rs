@@ -157,3 +157,22 @@ fn messages_from_an_epoch_that_never_comes_take_no_more_than_real_ones_would() {
     });
     assert!(allocations.bytes_current < 4 << 20, "{} bytes", allocations.bytes_current);
 }
+
+#[test]
+#[should_panic(expected = "known issue U20")]
+fn the_blocks_of_failed_views_do_not_pile_up_while_nothing_commits() {
+    let mut s = Stage::new();
+    let mut kept_after = |views: std::ops::Range<u64>| {
+        for view in views {
+            let block = s.block(&s.tip, view + 1);
+            let certificates = s.certificates(&s.tip, Some(view));
+            s.show(1, certificates.clone());
+            if block.author != SUBJECT {
+                s.hear(block.author.0, s.proposal(&block, certificates));
+            }
+        }
+        s.disk.blocks.len()
+    };
+    let (earlier, later) = (kept_after(10..110), kept_after(110..210));
+    assert!(later <= earlier + 10, "known issue U20: {earlier} blocks, and then {later}");
+}

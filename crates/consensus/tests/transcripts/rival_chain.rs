@@ -144,3 +144,13 @@ fn the_stored_qc_keeps_up_with_the_commits_of_one_that_signs_nothing_unless_its_
         assert_eq!(stored.max(), (!is_lost).then_some(11));
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue CO30")]
+fn the_qc_of_a_chain_that_was_given_up_does_not_stop_the_chosen_one() {
+    let (mut s, _, rivals) = beside_a_fork(&[50, 51]);
+    assert!(s.status().voting);
+    s.show(1, s.certificates(&rivals[1], None));
+    s.wait(60_000);
+    assert!(s.status().voting, "known issue CO30");
+}

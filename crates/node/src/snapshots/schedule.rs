@@ -155,6 +155,25 @@ mod tests {
         (start + 1..=3000).filter(is_due).collect()
     }
 
+    /// Retention keeps all blocks since the older of two snapshots.
+    #[test]
+    #[should_panic(expected = "known issue U21")]
+    fn snapshots_are_near_enough_for_the_blocks_since_the_older_one_to_fit_the_budget() {
+        let (budget_mib, block_work) = (2_000, 200_000 * 64 / 5);
+        let settings = History { retention_mib: Some(budget_mib), ..History::default() };
+        let (zero, start) = (Instant::now(), checkpoint(1, block_work));
+        let mut schedule =
+            Schedule::new(&settings, (ValidatorId(0), 4), &start, Some(start.time), zero);
+        let is_due = |&at: &u64| {
+            let now = zero + Duration::from_millis(200 * at);
+            schedule.is_due(&checkpoint(at, block_work), now, || BYTES_PER_PERIOD)
+        };
+        let heights = Vec::from_iter((2..=3000).filter(is_due));
+        let kept = heights.windows(3).map(|three| three[2] - three[0]).max().unwrap();
+        let kept_mib = (kept * block_work) >> 20;
+        assert!(kept_mib <= budget_mib, "known issue U21: {kept_mib} MiB");
+    }
+
     #[test]
     fn cohorts_take_turns_and_their_members_agree_wherever_they_started() {
         let last = |me, start| heights(me, start, (400_000, 0), 200).pop().unwrap();

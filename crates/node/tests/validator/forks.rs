@@ -2,12 +2,14 @@
 
 use std::{fs, time::Duration};
 
-use tallyrun_node::{Hooks, confirm};
+use tallyrun_consensus::Record;
+use tallyrun_node::{Hooks, check_backup, choose_chain, confirm};
 use tallyrun_protocol::{
-    Decision, Envelope, Height, Reconfiguration, Transaction,
+    Decision, Digest, Envelope, Height, Reconfiguration, Transaction, ValidatorId,
     api::{Code, Fate, Status},
     development,
 };
+use tallyrun_store::{Config, Reader, Store};
 
 use crate::{
     founders::copy,
@@ -93,4 +95,36 @@ async fn a_fork_is_forgotten_once_the_end_of_its_epoch_proves_the_own_block() {
     assert!(!note.exists());
     network.stop(0);
     network.settle(3, &network.payment(1, 100_000)).await;
+}
+
+#[tokio::test]
+async fn a_folder_that_has_stored_another_chains_qc_goes_on_from_its_own_once_it_is_chosen() {
+    let mut network = Network::lay_out(1);
+    network.start_the_rest().await;
+    let envelope = network.payment(25, 100_000);
+    let paid = network.settle(0, &envelope).await;
+    let (config, name) = (network.config(0).clone(), network.layout.genesis.network());
+    assert!(choose_chain(&config).is_err(), "it is running");
+    network.stop(0);
+
+    let (mut store, disk) = Store::open(&config.data, Config::new(name, ValidatorId(0))).unwrap();
+    let mut safety = disk.safety.unwrap();
+    let rival = safety.certificates.qc.as_mut().unwrap();
+    let own = rival.clone();
+    (rival.view, rival.block) = (own.view + 1_000, Digest::ZERO);
+    safety.closed = own.view + 1_002;
+    store.append(&Record::Safety(safety)).unwrap();
+    store.disk().sync().unwrap();
+    drop(store);
+    assert!(check_backup(&config, &config.data).is_err());
+
+    assert!(choose_chain(&config).unwrap().has_forgotten);
+    assert!(!choose_chain(&config).unwrap().has_forgotten);
+    let stored = Reader::inspect_tip(&config.data, name).unwrap().safety.unwrap();
+    assert_eq!(stored.certificates.qc, Some(own));
+    assert_eq!(fs::read(config.data.join("ORIGIN")).unwrap(), b"", "it counts as a copy");
+    confirm(&config).unwrap();
+    network.start_the_rest().await;
+    assert_eq!(network.settle(0, &envelope).await.height(), paid.height());
+    network.settle(0, &network.payment(1, 100_000)).await;
 }

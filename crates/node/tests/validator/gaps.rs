@@ -202,3 +202,30 @@ async fn what_is_held_below_a_gap_is_still_served_when_its_epoch_has_ended() {
     let result = network.settle(3, &envelope).await;
     assert!(result.height() == before && result.proof.certificate.checkpoint.next_epoch.is_some());
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue U8")]
+async fn an_expiry_is_stated_however_much_has_been_pruned_since() {
+    let mut network = Network::lay_out(1);
+    network.config(0).history =
+        History { retention_mib: Some(0), min_results_ms: Some(0), ..frequent() };
+    network.start_the_rest().await;
+    let never_sent = network.payment(1, 0);
+    let (id, expiry) = (never_sent.id(), never_sent.content().expiry);
+    let body = never_sent.outline().body;
+    let path = format!("/v1/envelopes/{id}?wait=none&expiry={expiry}&body={body}");
+    let (data, name) = (network.config(0).data.clone(), network.layout.genesis.network());
+    let later = network.settle(0, &network.payment(1, 100_000)).await.height();
+    pruned_past(&network, 0, later).await;
+    eventually(async || {
+        let held = tallyrun_store::Reader::inspect(&data, name).ok()?.with_results();
+        network.settle(0, &network.payment(1, 100_000)).await;
+        (!held.contains(Height(1))).then_some(())
+    })
+    .await;
+    // The disk knows of a pruning a moment before the readers do.
+    network.stop(0);
+    network.start_the_rest().await;
+    let fate = eventually(async || network.get(0, &path).await.ok()).await;
+    assert!(matches!(fate, Fate::Expired(_)), "known issue U8: {fate:?}");
+}
