@@ -310,11 +310,14 @@ The letters of these ids name the part that was being tested.
 | [CO6](co6-slow-disks-leave-long-timers.md) | after a spell of slow disks, one failed view took 17 s | fixed |
 | [CO7](co7-rivals-qc-handed-back.md) | validators of the chosen chain handed the rival's QC back | fixed |
 | [CO8](co8-step-back-outlasts-itself.md) | after a false step back of all clocks, payments were refused for a minute | fixed |
+| [CO9](co9-rivals-qc-without-its-blocks.md) | a validator that had only heard the rival's QC stopped the chosen chain | fixed |
 | [CO10](co10-blocks-beyond-the-stored-qc.md) | restored copies dropped a payment that the survivor had committed | fixed |
 | [CO11](co11-results-beyond-the-chain.md) | a copy with results beyond its chain made its validator exit at each start | fixed |
 | [CO12](co12-forked-validators-sign.md) | a forked validator signed again after a restart | fixed |
-| [CO20](co20-runbook-discards-the-chosen-chain.md) | the runbook for a second chain can discard the chosen chain | open |
+| [CO20](co20-runbook-discards-the-chosen-chain.md) | the runbook for a second chain could discard the chosen chain | fixed |
 | [CO21](co21-follower-writes-nothing.md) | a node that signed nothing did not write its chain | fixed |
+| [CO22](co22-no-backup-of-an-observer.md) | no copy of a running observer passed `audit --backup` | fixed |
+| [CO30](co30-replayed-qc-of-a-given-up-chain.md) | a liar can stop the chosen chain with a QC of the one that was given up | open |
 | [EX1](ex1-failover-behind-a-pooler.md) | after a failover behind a pooler, the export's balances are wrong for good | fixed |
 | [EX2](ex2-dividend-with-a-clearing-house.md) | With a clearing house, `entitlements` takes quadratic time | fixed |
 | [EX3](ex3-statement-left-in-the-pool.md) | SIGTERM can leave a prepared statement in a pooler's session | fixed |
@@ -507,6 +510,9 @@ The letters of these ids name the part that was being tested.
 | [ST24](st24-old-gap-holds-up-a-new-one.md) | While an old gap is being filled, a newer one gets nothing | fixed |
 | [ST25](st25-pruning-fails-health.md) | Plain pruning makes sound validators fail their health | fixed |
 | [ST30](st30-no-way-back-to-a-certified-state.md) | A damaged snapshot is not replaced in a stall that is far beyond the last certificate | open |
+| [ST40](st40-backup-without-a-state.md) | `audit --backup` passed a copy from which no state could be made | fixed |
+| [ST41](st41-restart-deletes-a-spare.md) | a restart could delete the spare snapshot below a damaged height | fixed |
+| [ST42](st42-no-fallback-from-a-damaged-snapshot.md) | lost results were never computed again if the snapshot below them was damaged | fixed |
 | [SU1](su1-image-with-its-boot.md) | machines that were reverted without a boot were not in doubt | fixed |
 | [SU2 = OP4](su2-init-beside-a-peer-in-doubt.md) | `init` took the silence of peers in doubt for a new network | fixed |
 | [SU3](su3-doubt-ends-on-a-full-disk.md) | a doubt that ended on a full disk came back at the next start | fixed |
@@ -529,7 +535,11 @@ The letters of these ids name the part that was being tested.
 | [U7](u7-a-copied-file-pays-again.md) | A copied or renamed bulk file pays again | open |
 | [U9](u9-gains-that-no-settler-sees.md) | a member can collect a gain, and fail a loss that falls due later | open |
 | [U10](u10-a-stop-waives-honest-trades.md) | a program's stop of a thief's booking also waives the net's honest trades | open |
+| [U8](u8-expiry-after-pruning.md) | once f+1 validators have pruned an envelope's time, its expiry cannot be proven | open |
 | [U13](u13-refused-and-ordered.md) | After a restart, or once it has its vote back, a validator can order an envelope that it has refused | fixed |
 | [U14](u14-f-falls-in-silence.md) | Two removals in a row lower f without `--allow-lower-f` | fixed |
 | [U19](u19-pool-of-one.md) | the export stood still behind a pool of one connection | fixed |
+| [U18](u18-liars-share-the-budget-for-history.md) | beside liars that ask for history, a validator may never catch up with a very busy chain | open |
+| [U20](u20-blocks-of-failed-views.md) | memory and disk grow with each failed view, until the next commit | open |
+| [U21](u21-folder-outgrows-its-budget.md) | at a very high rate, a data folder outgrows a small retention budget | open |
 | [X2](x2-several-days-limits-at-once.md) | Several days' limits of a mandate can fall due on one date | open |

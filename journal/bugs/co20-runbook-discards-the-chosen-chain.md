@@ -1,13 +1,30 @@
-# CO20: the runbook for a second chain can discard the chosen chain
+# CO20: the runbook for a second chain could discard the chosen chain
 
-State: open
+State: fixed
 
 **Who found it.** The tester of the later fixes of the validator and the settler.
 
 **How it showed.** The survivor returned while the second chain had a later view, but was still shorter. Nobody said `FORKED`. Its folder then failed `audit --backup`, and without it the old copies began a third chain.
 
-**Cause.** It stores the rival's QC, but sees a rival only at the height after its own. The runbook now says to stop there, so that chain still cannot go on.
+**Cause.** It stored the rival's QC over its own, but saw a rival only at the height after its own. And only a core that saw one could take that QC back, if it had not been restarted in between.
 
-**Why it is open.** No fix has been tried.
+**Fix.**
 
-**Test.** [`co20_runbook_discards_the_chosen_chain.py`](../../tests/known-bugs/co20_runbook_discards_the_chosen_chain.py), which is expected to fail.
+- `tallyrun choose-chain` takes the place of deleting notes and leaving folders out. The log still has the QCs that were replaced, so it stores the highest of them whose blocks and batches are all held.
+  What it forgets may have been of its own chain, so the folder then counts as a copy.
+- After eight rounds without a page, a validator asks for its peers' last block. By [the proof of safety](../../docs/protocol.md), every block with a QC descends from each committed block of an earlier view. So one that does not, or is no higher, shows a fork.
+
+| Option | Why not |
+|---|---|
+| Only notice the shorter chain (on paper) | A survivor that hears the QC and is stopped, or whose peers are, never sees a block of it. That is [CO9](co9-rivals-qc-without-its-blocks.md) |
+| Go back to the QC of the last committed block (on paper) | By rule 7 a result can be certified above that block |
+| Store no QC before its block (on paper) | A starting validator's timeouts name it |
+| Give up a QC whose block never comes (on paper) | The block may have committed on disks that are only cut off |
+| **An operator's word, and noticing** | Chosen |
+
+**Tests.** `test_a_survivor_that_has_met_a_second_chain_goes_on_with_its_own_once_that_is_chosen`, `a_shorter_chain_is_a_rival_only_with_a_true_qc_of_a_later_view` and
+`peers_that_have_no_page_for_their_qc_are_asked_for_their_last_block`. `qcs_show_a_rival_chain_only_if_they_are_true` had demanded that a later QC without a commit shows no fork, and now demands that it does.
+
+**Cost.** A command that, like `confirm`, can start a second chain if it is used falsely. No rule of voting or committing has changed.
+
+**What is left.** [CO30](co30-replayed-qc-of-a-given-up-chain.md).

@@ -4,7 +4,7 @@ State: fixed
 
 **Who found it.** The tester of the later fixes of the validator and the settler.
 
-**How it showed.** As [CO10](co10-blocks-beyond-the-stored-qc.md), but the survivor was killed. A payment 94 to 290 blocks below its last commit was lost. No copy of a running observer passed `audit --backup` either, which is CO22.
+**How it showed.** As [CO10](co10-blocks-beyond-the-stored-qc.md), but the survivor was killed. A payment 94 to 290 blocks below its last commit was lost. No copy of a running observer passed `audit --backup` either, which is [CO22](co22-no-backup-of-an-observer.md).
 
 **Cause.** The core asks for a sync only to sign, so the records stayed in memory. The simulator's driver syncs after each commit, and so could not show it.
 

@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** On finding a rival it stores its own chain's highest QC, and signs nothing more in that epoch. Not to store a QC before its block would not do, since a starting validator's timeouts name it.
 
-**What is left.** A validator that is stopped between storing that QC and finding the fork has lost its own highest QC.
+**What was left.** A validator that was stopped between storing that QC and finding the fork had lost its own highest QC, until [CO20](co20-runbook-discards-the-chosen-chain.md) was mended.
 
 **Test.** `its_disk_keeps_no_certificate_of_the_rival_and_it_signs_nothing_more`.
