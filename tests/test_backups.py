@@ -119,6 +119,7 @@ def test_a_survivor_that_has_met_a_second_chain_goes_on_with_its_own_once_that_i
     eventually(lambda: desk.json(audit)["height"] >= paid["height"])
     for validator in others:
         network.kill(validator)
+    eventually(lambda: desk.json(audit)["height"] >= status(desk, survivor)["executed"])
     last = status(desk, survivor)
     network.kill(survivor)
 
@@ -137,7 +138,6 @@ def test_a_survivor_that_has_met_a_second_chain_goes_on_with_its_own_once_that_i
     committed = status(desk, 1)["committed"]
     eventually(lambda: status(desk, 1)["committed"] > committed)
     network.kill(0)
-    print("heights:", last["committed"], "against", status(desk, 1)["proposed"])
     network.start(survivor)
     eventually(lambda: any((network.folder / "validator-3/data").glob("FORKED-rival-*")))
 
