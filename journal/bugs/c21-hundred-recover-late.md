@@ -93,6 +93,7 @@ was passed over in more turns than there are ports. All had used the same.
 
 The rules thus take about 2.7 s: one of listening, a third of one for two views, and the rest for the first results. All else is the machine. The two restarts differ only in the length of the chain, which all hundred replay
 at once. A fifth of them then have their probes answered a view or two later than the others, sit out later views, and keep their members waiting. We have not tried to give the replay a lower priority.
+On paper it cannot be enough: no result is certified before a quorum has replayed, and the expected failure is late without any replay. And on Linux an unprivileged thread cannot usually raise its priority again.
 
 The expected failure plays this with sixteen simulated validators on full cores. The first lane commits after 4.6 s and the last after 6.6, although they neither listen nor replay.
 

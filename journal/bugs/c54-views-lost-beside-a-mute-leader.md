@@ -23,7 +23,7 @@ That left seed 375 at the edge, in which the liar led one view as a deputy and t
 **What is left.** A start counts among the f, so a start beside f liars is one fault too many. A liar that neither votes nor declines can still make those views last until their leaders give up.
 And nobody is benched for the third failed view in a row, for an epoch's first views, or for those after its closing block. A mute leader that falls there gets another turn.
 That can still take over 5 s. With [a patch](../../experiments/deputies/quiet-lanes.patch) that only fetches batches sooner, the liar of seed 1746 led four views out of six before the epoch changed.
-That was one seed of 7,000, and we know of none without the patch.
+That was one seed of 7,000. It is now [U24](u24-restart-beside-a-mute-leader.md).
 
 **Tests.** `a_view_that_more_than_f_sit_out_is_left_without_waiting_for_all_their_timeouts`, `the_leader_of_the_next_view_is_not_the_first_deputy_in_this_one` and
 `one_that_has_just_missed_a_turn_leads_none_of_the_views_that_were_fixed_before`.

@@ -53,6 +53,21 @@ A laggard that was served no batches kept to about 75 requests a second. A resta
 By reading, a page that was not expected is dropped, and its sender is not suspected. Real validators, narrow lines, and liars that answer at the last moment were not tried.
 The changed tests are as strict or stricter, and the seeds of the expected failures give the same result each time.
 
+## How far behind 5 s are possible
+
+A certified result takes the laggard's signature on a root, so it must first hold the state. About 1.5 s go to the links, a failed view and the new block itself, as the simulated two minutes show. That leaves 3.5 s to catch up.
+These are calculated from [the roofline](../fetching-blocks.md#the-roofline), at five blocks a second, and not measured:
+
+| The limit | Blocks a second | The longest absence |
+|---|---|---|
+| A pairing for each block, under a light load | 830 | 10 minutes |
+| A line of 1 Gbit/s, at 40,000 transactions a second | 390 | 4.5 minutes |
+| A line of 100 Mbit/s, at that rate | 39 | 27 s |
+| An execution that is k times as fast as the load | 5k | 3.5k s |
+
+A snapshot helps only if it can be fetched and loaded in those 3.5 s, which is at most 440 MB on the faster line. So no fix keeps the 5 s for every absence and state.
+Real validators reach about two minutes under a light load, a fifth of the bound.
+
 ## Known issue
 
 If the quorum needs a validator that has missed more than it can fetch and execute in about three seconds, commits and certified results resume only as it catches up. Under a light load two minutes away are the edge, and took 3.8 to 6.7 s; a heavy load,

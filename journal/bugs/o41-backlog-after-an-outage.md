@@ -16,7 +16,7 @@ So two or three seeds in 1,000 fail, and any change to the protocol changes whic
 
 Seed 910370, and seed 5542 of `--epochs --liars mute-leader --validators 5`, fail in the same way without a long chain.
 
-**Cause.** All but 574, which was not traced, draw the simulator's tight limits. A block is then 512 KiB, and only two may be uncertified, so about every other block is empty, and the load is near what the chain can carry.
+**Cause.** All but 570 and 574, which are traced below, draw the simulator's tight limits. A block is then 512 KiB, and only two may be uncertified, so about every other block is empty, and the load is near what the chain can carry.
 Validators still let [five blocks](c56-unsealed-backlog.md) wait, beside the f fullest lanes, as if that were a second's work. It takes three or four. With the default limits eight blocks may be uncertified.
 
 **What has been tried,** on 250 seeds of ten validators that were all given those limits:
@@ -34,3 +34,16 @@ So the third row makes it rarer, and does not end it. It has not been taken yet,
 
 At 77c20ea, two of the seeds 5,310,000 to 5,314,999 had one lane late, each among ten validators of which three lied: 5310666 and 5314971. None forked. Both draw the tight limits, so they are this bug.
 After the outage their blocks are full or empty, and two or three views fail besides.
+
+## The seeds 570 and 574
+
+These are the first that `sim-late-lane` finds, and their cause is another. The late validator has just lost its disk, and executes the whole chain again, at the simulator's 120 blocks a second.
+
+| ms after the healing | 570 | 574 |
+|---|---|---|
+| It has fetched and committed the chain, by | 2,037, at height 565 | 2,144, at height 791 |
+| The height that it has executed at 4,000 | 393 | 483 |
+| Its lane takes the first envelope | 4,700 | not within 5,000 |
+
+A lane's credit is known only from execution (`Limits::at_least`), so the lane has no room until that is near the end. This is [K6's bound](k6-laggard.md#how-far-behind-5-s-are-possible), with execution as the slowest step.
+To take envelopes without knowing the credit would break P5, since they might never be ordered. Its members' other validators are not held up.
