@@ -448,6 +448,7 @@ The letters of these ids name the part that was being tested.
 | [LI11](li11-uncommitted-blocks-fill-memory.md) | while one honest validator was down, a liar filled the others' memory | fixed |
 | [LI12](li12-snapshots-in-turn.md) | one liar's snapshots, given in turn, left heights that no honest validator served | fixed |
 | [LI13](li13-unserved-offer.md) | an offer that was never served deleted a snapshot that stranded blocks needed | fixed |
+| [LI20](li20-patience-earned-in-isolation.md) | One liar stretched a snapshot's patience, and nothing was certified for minutes | fixed |
 | [OP1](op1-going-back.md) | after going back to 0.3.0, the validators that stopped first never rejoined | fixed |
 | [OP2](op2-alert-counts-observers.md) | `TallyrunNoValidatorToSpare` counts observers as validators | fixed |
 | [OP3](op3-backup-of-the-upgrade.md) | copies of 0.3.0's folders were not in doubt, and dropped a certified payment | fixed |
@@ -513,6 +514,7 @@ The letters of these ids name the part that was being tested.
 | [ST40](st40-backup-without-a-state.md) | `audit --backup` passed a copy from which no state could be made | fixed |
 | [ST41](st41-restart-deletes-a-spare.md) | a restart could delete the spare snapshot below a damaged height | fixed |
 | [ST42](st42-no-fallback-from-a-damaged-snapshot.md) | lost results were never computed again if the snapshot below them was damaged | fixed |
+| [ST50](st50-outage-ages-the-results.md) | After a long outage, retention dropped the results that expiries need | fixed |
 | [SU1](su1-image-with-its-boot.md) | machines that were reverted without a boot were not in doubt | fixed |
 | [SU2 = OP4](su2-init-beside-a-peer-in-doubt.md) | `init` took the silence of peers in doubt for a new network | fixed |
 | [SU3](su3-doubt-ends-on-a-full-disk.md) | a doubt that ended on a full disk came back at the next start | fixed |

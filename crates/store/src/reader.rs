@@ -10,6 +10,7 @@ use tallyrun_consensus::{Archive, Evidence, Recovered};
 use tallyrun_protocol::{
     Batch, Block, BlockResults, Checkpoint, CheckpointProof, CommittedBlock, Digest,
     EnvelopeResult, EpochChange, Height, Qc, StateCertificate, Timestamp, ValidatorId, skip_list,
+    timing::IDLE_INTERVAL_MS,
 };
 
 use crate::{
@@ -274,6 +275,14 @@ impl Reader {
             }
         }
         Ok(None)
+    }
+
+    /// The time from which results count as those of the last `span_ms`, when the chain is at this height and time.
+    /// After an outage one block would make them all old, so half of the span must also have passed in blocks.
+    pub fn recent_since(&self, height: Height, time: Timestamp, span_ms: u64) -> Timestamp {
+        let earlier = Height(height.0.saturating_sub(span_ms / 2 / IDLE_INTERVAL_MS).max(1));
+        let then = self.checkpoint(earlier).ok().flatten().map_or(time, |it| it.time);
+        Timestamp(time.0.saturating_sub(span_ms).min(then.0.saturating_sub(span_ms / 2)))
     }
 
     /// The last height with results whose time is not after `time`, or 0. Damage makes it an earlier one.

@@ -132,6 +132,10 @@ pub struct Disk {
 }
 
 impl Disk {
+    pub fn reader(&self) -> &Reader {
+        &self.reader
+    }
+
     /// Makes every record appended before the call durable, with one write and one sync, while
     /// appending goes on. After [`Error::Full`] it may be tried again; any other error is fatal.
     pub fn sync(&self) -> Result<()> {

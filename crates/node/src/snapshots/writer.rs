@@ -13,7 +13,7 @@ use std::{
 };
 
 use anyhow::Result;
-use tallyrun_protocol::{Genesis, Height, Timestamp};
+use tallyrun_protocol::{Genesis, Height};
 use tallyrun_state::Snapshot;
 use tallyrun_store::Disk;
 
@@ -155,7 +155,9 @@ impl SnapshotWriter {
             return Ok(self.disk.prune(budget, keep)?);
         }
         let kept_ms = config.history.results_kept_ms(genesis);
-        let since = Timestamp(certification.progress().certified_time.0.saturating_sub(kept_ms));
+        let progress = certification.progress();
+        let since =
+            self.disk.reader().recent_since(progress.certified, progress.certified_time, kept_ms);
         Ok(self.disk.prune_sparing_results(budget, keep, since)?)
     }
 
@@ -179,7 +181,7 @@ mod tests {
     use tallyrun_executor::Executor;
     use tallyrun_protocol::{
         Aggregate, Block, BlockBody, CheckpointProof, CommittedBlock, Committee, StateCertificate,
-        ValidatorId, bls, development, validity::genesis_block,
+        Timestamp, ValidatorId, bls, development, validity::genesis_block,
     };
     use tallyrun_state::{Seal, State};
     use tallyrun_store::Store;

@@ -1,6 +1,6 @@
 //! Taking a snapshot from peers: from one that lies, and in the moment after it has come.
 
-use std::sync::mpsc;
+use std::{sync::mpsc, time::Duration};
 
 use tallyrun_net::{BlackHoles, Receiver, Sender};
 use tallyrun_node::{
@@ -263,6 +263,34 @@ async fn false_chunks_do_not_earn_a_liar_the_time_that_a_slow_line_would() {
         while source.serve(source.offer.clone(), dying).await < 2 {}
     };
     timeout(PATIENCE, script).await.expect("the victim stopped asking");
+}
+
+#[tokio::test]
+async fn the_patience_that_a_lone_liar_has_earned_ends_when_the_others_are_back() {
+    let (mut network, mut source, height) = with_one_source().await;
+    for peer in [1, 2] {
+        network.stop(peer);
+        network.config(peer).history = frequent();
+        network.start(peer, Hooks::default());
+        snapshot_above(&mut network, peer, height).await;
+    }
+    [1, 2].into_iter().for_each(|peer| network.stop(peer));
+    let _held = wipe_the_victim(&mut network);
+    // After these the victim bears a silence of a minute.
+    for _ in 0..3 {
+        while source.serve(source.offer.clone(), dying).await < 2 {}
+    }
+    let data = network.config(3).data.clone();
+    let fall_silent = async { while source.serve(source.offer.clone(), dying).await < 2 {} };
+    let has_begun =
+        || data.join("snapshots").read_dir().is_ok_and(|mut drafts| drafts.next().is_some());
+    tokio::select! {
+        () = fall_silent => panic!("the victim gave up by itself"),
+        () = eventually(async || has_begun().then_some(())) => {}
+    }
+    [1, 2].into_iter().for_each(|peer| network.start(peer, Hooks::default()));
+    let fetched = snapshot_above(&mut network, 3, height);
+    timeout(Duration::from_secs(45), fetched).await.expect("the victim waits for the liar");
 }
 
 #[tokio::test]

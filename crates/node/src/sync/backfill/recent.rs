@@ -22,7 +22,7 @@ impl Filler {
     /// It goes as far down as the checkpoints are held.
     pub(super) fn fetch_recent_results(&self) -> Result<()> {
         let Some(last) = self.certification.last_executed() else { return Ok(()) };
-        let since = Timestamp(last.time.0.saturating_sub(self.min_results_ms));
+        let since = self.history.recent_since(last.height, last.time, self.min_results_ms);
         let mut peers = self.current_peers();
         let gaps = self.history.with_results().gaps().into_iter();
         for gap in gaps.filter(|gap| *gap.end() < last.height) {

@@ -14,7 +14,7 @@ use std::{
 };
 
 use rand::seq::SliceRandom;
-use tallyrun_protocol::{Checkpoint, Committee, Epochs, Genesis, Urgency, ValidatorId};
+use tallyrun_protocol::{Checkpoint, Committee, Epochs, Genesis, Height, Urgency, ValidatorId};
 use tallyrun_state::{Draft, Seal};
 use tallyrun_store::Disk;
 
@@ -88,6 +88,8 @@ struct Transfer<'a> {
     /// It doubles whenever a download runs out of time, since our own link may be slow, or all sources
     /// busy. A false chunk ends one at once, so liars could otherwise earn hours in seconds.
     patience: Duration,
+    /// Whether the last download was [isolated](Choice::is_isolated).
+    was_isolated: bool,
     /// In how many rounds, since execution last moved, a peer has offered a genuine snapshot that would help.
     rounds_waited: u32,
     /// How many rounds in a row have brought no offer.
@@ -102,6 +104,8 @@ struct Choice {
     /// The rest of those, and then the peers that offered another. All take deltas at the same heights, so
     /// they may well have it too.
     others: Vec<ValidatorId>,
+    /// All who offered anything may lie, as when we are cut off from the rest.
+    is_isolated: bool,
 }
 
 /// Runs until the ordering thread has gone.
@@ -112,6 +116,7 @@ pub(crate) fn run(shared: &Handles, disk: &Disk, replies: Replies) {
         replies,
         distrusted: BTreeSet::new(),
         patience: FIRST_PATIENCE,
+        was_isolated: false,
         rounds_waited: 0,
         quiet_rounds: 0,
     };
@@ -130,8 +135,7 @@ impl Transfer<'_> {
         let asking =
             stuck || certification.furthest_ahead().is_some_and(|it| self.is_far(&executed, &it));
         if asking {
-            let request = Request::Offer { above: executed.height };
-            links.broadcast(PeerMessage::SnapshotRequest(request).frame(), Urgency::Prompt);
+            links.broadcast(request_for_offers(executed.height).frame(), Urgency::Prompt);
         }
 
         let (mut offers, deadline) = (BTreeMap::new(), Instant::now() + ROUND);
@@ -219,10 +223,15 @@ impl Transfer<'_> {
         let (started, checkpoint) = (Instant::now(), *choice.seal.checkpoint());
         let (height, sources) = (checkpoint.height, choice.sources.len());
         tracing::info!(height = height.0, sources, "fetching a snapshot from peers");
+        // What liars have made of the patience while nobody else was heard must not outlast that.
+        if std::mem::replace(&mut self.was_isolated, choice.is_isolated) && !choice.is_isolated {
+            self.patience = FIRST_PATIENCE;
+        }
         let mut draft = Draft::new(path, self.shared.genesis.network(), checkpoint)?;
         if !self.download(&choice, &mut draft)? {
             if self.has_executed(&checkpoint) {
                 tracing::info!(height = height.0, "replaying reached the snapshot first");
+                self.patience = FIRST_PATIENCE;
             } else {
                 tracing::warn!(height = height.0, "the snapshot did not come; trying other peers");
                 self.distrusted.extend(choice.sources);
@@ -302,6 +311,7 @@ impl Transfer<'_> {
         };
         let mut offers =
             Vec::from_iter(offers.into_iter().filter(|(_, it)| helps(it.checkpoint())));
+        let is_isolated = !has_an_honest_one(epochs.latest(), offers.iter().map(|&(peer, _)| peer));
         if !offers.is_empty() && offers.iter().all(|(peer, _)| self.distrusted.contains(peer)) {
             self.distrusted.clear();
         }
@@ -323,6 +333,7 @@ impl Transfer<'_> {
             seal: offer.clone(),
             sources: peers(true).take(MAX_SOURCES).collect(),
             others: peers(true).skip(MAX_SOURCES).chain(peers(false)).collect(),
+            is_isolated,
         })
     }
 
@@ -336,7 +347,21 @@ impl Transfer<'_> {
             Download::new(&self.shared.genesis, checkpoint, sources, max_silence, started);
         download.widen(MAX_SOURCES, &mut others, started);
         self.replies.expect(&download.sources());
+        let (mut asked_at, mut newcomers) = (started, BTreeSet::new());
         while !download.has_ended() && !self.has_executed(&checkpoint) {
+            // A slow download that began in isolation is given up as soon as an honest peer is back.
+            if choice.is_isolated && asked_at.elapsed() >= ROUND {
+                let is_slow = started.elapsed() > FIRST_PATIENCE.mul_f64(download.achievement());
+                let epochs = self.shared.epochs.lock().clone();
+                if is_slow && has_an_honest_one(epochs.latest(), newcomers.iter().copied()) {
+                    return Ok(false);
+                }
+                let request = request_for_offers(self.shared.certification.progress().executed);
+                for peer in epochs.latest().validators().filter(|peer| !sources.contains(peer)) {
+                    self.shared.links.send(peer, request.frame(), Urgency::Prompt);
+                }
+                asked_at = Instant::now();
+            }
             if started.elapsed() > patience.mul_f64(GRACE + download.achievement()) {
                 // With an honest source among them, no other download would be faster. A large network has
                 // more liars than a download has sources, so there it gets one chance to find more.
@@ -358,10 +383,14 @@ impl Transfer<'_> {
                 // Only bulk frames keep their order, by which the download tells what was lost.
                 self.shared.links.send(peer, frame, Urgency::Bulk);
             }
-            if let Some((from, Reply::Piece(piece))) =
-                self.replies.receive(Instant::now() + POLL)?
-            {
-                download.receive(from, piece, Instant::now());
+            match self.replies.receive(Instant::now() + POLL)? {
+                Some((from, Reply::Piece(piece))) => download.receive(from, piece, Instant::now()),
+                Some((from, Reply::Offer(_) | Reply::OfferBesideBlocks(_)))
+                    if !sources.contains(&from) =>
+                {
+                    newcomers.insert(from);
+                }
+                _ => {}
             }
             while let Some(chunk) = download.next_chunk() {
                 draft.push(&chunk, || self.disk.check_room().map_err(io::Error::other))?;
@@ -369,6 +398,10 @@ impl Transfer<'_> {
         }
         Ok(download.is_complete())
     }
+}
+
+fn request_for_offers(above: Height) -> PeerMessage {
+    PeerMessage::SnapshotRequest(Request::Offer { above })
 }
 
 /// Any number of observers may lie.
