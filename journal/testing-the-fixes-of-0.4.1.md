@@ -61,10 +61,10 @@ All come from reading, or were seen once.
 | | `small_budget --churn` gave seven answers without a proof. They come [as an epoch ends](outside-check.md#the-check-without-excuses) |
 | | Tried: a replayed QC of a chain that was given up does stop the chosen one, which is [CO30](bugs/co30-replayed-qc-of-a-given-up-chain.md). Release 0.4.0 ignores a `FORKED` note |
 | | A liar may confirm a clock that has booted slow, and then fall silent |
-| Clients | `NO_PROXY=host:port` was not matched: [CL52](bugs/cl52-no-proxy-with-a-port.md). After `set-clock`, a client that signs before its first read gets `Expired` |
-| | A liar could feed `Client::fails` endless pages: [CL51](bugs/cl51-endless-fails.md) |
 | | Read, and left: on a full disk a slow clock makes an original folder count as a copy (`Judge::fetching`). Only that note takes no room. It errs towards doubt, and goes once the validator has joined and has room |
 | | Mended: `audit --backup` did not read the snapshots, which is [ST40](bugs/st40-backup-without-a-state.md) |
 | | Read, and left: `/v1/endings` answers `null` for an ending in a gap, which `/openapi.json` says. An id has no date, so a validator that prunes would have to refuse every wait for a pending instruction |
 | | Mended: a restart could delete a spare snapshot ([ST41](bugs/st41-restart-deletes-a-spare.md)), and computing results again never fell back from a damaged one ([ST42](bugs/st42-no-fallback-from-a-damaged-snapshot.md)) |
+| Clients | `NO_PROXY=host:port` was not matched: [CL52](bugs/cl52-no-proxy-with-a-port.md). After `set-clock`, a client that signs before its first read gets `Expired` |
+| | A liar could feed `Client::fails` endless pages: [CL51](bugs/cl51-endless-fails.md) |
 | Lab | On real processes, `withholder` and `concealer` still serve history |

@@ -535,13 +535,13 @@ The letters of these ids name the part that was being tested.
 | [U5](u5-a-cut-between-rows.md) | A bulk file that is cut between two rows passes for whole | open |
 | [U6](u6-again-sent-a-message-beside-its-correction.md) | `--again` sent a rejected message beside its correction | fixed |
 | [U7](u7-a-copied-file-pays-again.md) | A copied or renamed bulk file pays again | open |
+| [U8](u8-expiry-after-pruning.md) | once f+1 validators have pruned an envelope's time, its expiry cannot be proven | open |
 | [U9](u9-gains-that-no-settler-sees.md) | a member can collect a gain, and fail a loss that falls due later | open |
 | [U10](u10-a-stop-waives-honest-trades.md) | a program's stop of a thief's booking also waives the net's honest trades | open |
-| [U8](u8-expiry-after-pruning.md) | once f+1 validators have pruned an envelope's time, its expiry cannot be proven | open |
 | [U13](u13-refused-and-ordered.md) | After a restart, or once it has its vote back, a validator can order an envelope that it has refused | fixed |
 | [U14](u14-f-falls-in-silence.md) | Two removals in a row lower f without `--allow-lower-f` | fixed |
-| [U19](u19-pool-of-one.md) | the export stood still behind a pool of one connection | fixed |
 | [U18](u18-liars-share-the-budget-for-history.md) | beside liars that ask for history, a validator may never catch up with a very busy chain | open |
+| [U19](u19-pool-of-one.md) | the export stood still behind a pool of one connection | fixed |
 | [U20](u20-blocks-of-failed-views.md) | memory and disk grow with each failed view, until the next commit | open |
 | [U21](u21-folder-outgrows-its-budget.md) | at a very high rate, a data folder outgrows a small retention budget | open |
 | [U24](u24-restart-beside-a-mute-leader.md) | a restart beside a mute leader can take over 5 s if an epoch ends | open |
