@@ -30,6 +30,8 @@ pub(crate) struct Clock {
     jump: Option<(u64, i64)>,
     /// The offset that we had before a step back left us behind the chain, for as long as we are.
     before_step_back: Option<i64>,
+    /// By how much the governors' offset has changed while we disbelieved a jump.
+    unfollowed_ms: i64,
     /// Nothing speaks for our time but the clock with which the machine booted.
     is_from_boot: bool,
     /// Those whose proposals have made the jump that we disbelieve.
@@ -60,6 +62,8 @@ impl Clock {
             self.offset = self.offset.wrapping_add(change_ms);
             self.chain = self.chain.map(|chain| chain.wrapping_add(change_ms));
             self.before_step_back = self.before_step_back.map(|it| it.wrapping_add(change_ms));
+        } else {
+            self.unfollowed_ms = self.unfollowed_ms.wrapping_add(change_ms);
         }
     }
 
@@ -102,6 +106,14 @@ impl Clock {
     /// Corrects `now`. Returns the size of a jump when that is first ignored.
     pub(crate) fn correct(&mut self, now: &mut Now, max_skew_ms: u64) -> Option<i64> {
         let system = now.wall.0.wrapping_sub(now.ms) as i64;
+        // The glitch is over, and all that is left of the jump is the governors' doing.
+        if self.unfollowed_ms > 0
+            && system.abs_diff(self.offset.wrapping_add(self.unfollowed_ms)) <= max_skew_ms
+        {
+            self.jump = None;
+            let change_ms = std::mem::take(&mut self.unfollowed_ms);
+            self.follow_offset(change_ms);
+        }
         // A step back is no evidence for a large jump beyond where it began.
         let is_return = self
             .before_step_back
@@ -124,7 +136,7 @@ impl Clock {
         if !has_jumped_ahead || !chain_is_with_us || has_lasted {
             let is_behind = self.chain > Some(system.saturating_add_unsigned(max_skew_ms));
             self.before_step_back = is_behind.then(|| self.before_step_back.unwrap_or(self.offset));
-            (self.offset, self.jump) = (system, None);
+            (self.offset, self.jump, self.unfollowed_ms) = (system, None, 0);
             self.witnesses.clear();
             return None;
         }
@@ -179,6 +191,16 @@ mod tests {
             clock.correct(&mut Now { ms, wall: at(RIGHT).wall + 30_000 + ms }, SKEW_MS);
             assert_eq!(clock.doubt_ms(), doubt_ms);
         }
+    }
+
+    #[test]
+    fn an_offset_that_changes_during_a_glitch_is_followed_once_that_is_over() {
+        let mut clock = Clock::default();
+        believed(&mut clock, RIGHT);
+        believed(&mut clock, RIGHT + 1_800_000);
+        clock.follow_offset(200_000);
+        assert_eq!(believed(&mut clock, RIGHT + 2_000_000), RIGHT);
+        assert_eq!(believed(&mut clock, RIGHT + 200_000), RIGHT + 200_000);
     }
 
     #[test]
