@@ -29,6 +29,7 @@ does not have was measured on one of those.
 | [Liveness](liveness.md) | Four mechanisms with bounds replace eight heuristics. The first is that an honest leader's turn cannot be made to fail. |
 | [Deputies](deputies.md) | A leader that is away is replaced within its own view, and the rules of absence go. |
 | [A measured Δ](measured-delay.md) | The timers follow the round trip to a quorum, and have no memory for liars to fill. |
+| [What outlasts its cause](timers.md) | Each timer, pause, debt and estimate, with the longest that it can last after a fault. |
 | [Fetching blocks](fetching-blocks.md) | One type, one walk by hash and a sliding window. What is left is a pairing for each block, and two round trips for each epoch. |
 | [Surveys in the core](core-surveys.md) | A poll looks only at the peers and lanes that have changed. |
 | [What each rule of liveness is worth](rules-of-liveness.md) | Each has a transcript that fails without it. Late starters, extra turns, clocks, dead leaders in a row, and why a recovery can still take over 5 s. |

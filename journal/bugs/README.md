@@ -463,6 +463,7 @@ The letters of these ids name the part that was being tested.
 | [OP14](op14-glitch-leaves-a-doubt.md) | a glitch left waiting validators in doubt for good | fixed |
 | [OP20](op20-seats-that-have-left.md) | A validator that had left counted as down for ever | fixed |
 | [OP21](op21-doubt-outlives-the-way-back.md) | A doubt from a first upgrade stopped the second | fixed |
+| [OP22](op22-offset-in-a-glitch.md) | `set-clock` during a glitch of the clocks stopped payments afterwards | fixed |
 | [PR1](pr1-lost-checkpoint.md) | one skipped checkpoint made an epoch's earlier results unprovable | fixed |
 | [RE1](re1-latest.md) | After a restart, `/v1/latest` lacks the latest transactions | fixed |
 | [RE2](re2-read-in-a-stall.md) | With `execute_on = "commit"`, reads can fail during a stall | fixed |
@@ -480,6 +481,9 @@ The letters of these ids name the part that was being tested.
 | [RE15](re15-restart-in-a-long-stall.md) | one restart during a long stall made the network wait for an operator | fixed |
 | [RE16](re16-rejected-chain-goes-on.md) | a forked validator joined the other chain, so choosing its chain went on with the rejected one | fixed |
 | [RE17](re17-read-from-before-the-start.md) | in a stall, a restarted validator answered from before its start | fixed |
+| [RE20](re20-pruned-ending.md) | An end that all have pruned is answered as not yet known | open |
+| [RE21](re21-refused-for-good-and-served.md) | A height in a gap is refused for good, and then served | open |
+| [RE22](re22-healthy-after-a-pause.md) | After a pause, a validator is healthy for a moment while far behind | open |
 | [S1](s1-one-liar-frees-a-gain.md) | one validator's false list made the settler pay a gain before its loss | fixed |
 | [S4](s4-a-lie-is-never-corrected.md) | one false list kept a funded trade from settling | fixed |
 | [S5](s5-java-retry-of-a-book.md) | Java's `Outbox` refuses the retry of a booking whose date has microseconds | fixed |
