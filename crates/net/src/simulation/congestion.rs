@@ -67,6 +67,13 @@ fn loss_that_was_not_ours_for_a_while_excuses_none_that_we_cause_later() {
 }
 
 #[test]
+fn a_line_that_is_both_lossy_and_full_is_not_overrun() {
+    let mut world = World::connected(10, Conditions { loss: 0.1, ..narrow(15 * MS) });
+    let (used, overflowed) = overload(&mut world);
+    assert!(used > 0.3 && overflowed < 0.1, "{used} of the line, and {overflowed} overflowed");
+}
+
+#[test]
 fn a_queue_that_others_keep_up_does_not_starve_a_link() {
     let mut world = World::connected(2, Conditions::default());
     world.work(2 * SECOND, 20_000);

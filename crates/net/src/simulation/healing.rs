@@ -11,13 +11,20 @@ const BATCH_BYTES: usize = 2_500;
 
 /// How long after the trouble a new batch has reached all peers.
 fn recovery(trouble: Conditions, length: Duration, batch_bytes: usize) -> Duration {
+    recovery_from(&[(trouble, length)], batch_bytes)
+}
+
+/// The same after several spells in a row.
+fn recovery_from(spells: &[(Conditions, Duration)], batch_bytes: usize) -> Duration {
     // New batches are known by their length.
     let marked_bytes = batch_bytes + 1;
     let usual = Conditions { longer: 200 * MS, ..Conditions::default() };
     let mut world = World::connected(4, usual);
     world.work(3 * SECOND, batch_bytes);
-    world.conditions = Conditions { longer: usual.longer, ..trouble };
-    world.work(length, batch_bytes);
+    for &(trouble, length) in spells {
+        world.conditions = Conditions { longer: usual.longer, ..trouble };
+        world.work(length, batch_bytes);
+    }
     world.conditions = usual;
     let mut waited = Duration::ZERO;
     let arrived =
@@ -50,6 +57,19 @@ fn new_batches_flow_within_seconds_of_a_spell_of_heavy_loss_or_of_a_line_that_ca
         for length in [2_000, 2_500, 3_000, 4_000, 8_000].map(|it| it * MS) {
             let took = recovery(trouble, length, BATCH_BYTES);
             assert!(took <= 3 * SECOND, "{took:?} after {length:?} with {name}");
+        }
+    }
+}
+
+/// The first spell ends during its test, so the line passes for one that has been full.
+#[test]
+fn new_batches_flow_within_seconds_of_a_second_spell_of_loss() {
+    let lossy = |loss| Conditions { loss, ..Conditions::default() };
+    for loss in [0.2, 0.5, 0.7, 0.9] {
+        for length in [2, 4, 8].map(|seconds| seconds * SECOND) {
+            let spells = [(lossy(0.5), SECOND), (lossy(0.0), 6 * SECOND), (lossy(loss), length)];
+            let took = recovery_from(&spells, 10 * BATCH_BYTES);
+            assert!(took <= 3 * SECOND, "{took:?} after {length:?} with a loss of {loss}");
         }
     }
 }
@@ -97,9 +117,12 @@ fn new_batches_flow_within_seconds_of_a_spell_of_jitter_that_is_no_longer_than_a
 
 /// A packet that is overtaken counts as lost until it comes.
 #[test]
-#[should_panic(expected = "known issue K17")]
 fn new_batches_flow_within_seconds_of_a_spell_in_which_packets_overtake_each_other() {
-    let reordering = Conditions { reordering: 500 * MS, ..Conditions::default() };
-    let took = recovery(reordering, 8 * SECOND, 10 * BATCH_BYTES);
-    assert!(took <= 3 * SECOND, "known issue K17: {took:?}");
+    for reordering in [300 * MS, 500 * MS] {
+        for length in [4, 6, 8].map(|seconds| seconds * SECOND) {
+            let trouble = Conditions { reordering, ..Conditions::default() };
+            let took = recovery(trouble, length, 10 * BATCH_BYTES);
+            assert!(took <= 3 * SECOND, "{took:?} after {length:?} of {reordering:?}");
+        }
+    }
 }
