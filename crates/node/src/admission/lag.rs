@@ -42,6 +42,10 @@ pub(crate) struct Lag {
     so_far: Results,
     /// When each of the last blocks was executed, and what had been before it.
     results: VecDeque<(u64, Results)>,
+    /// Where the own lane has lately ended, and when.
+    lane_ends: VecDeque<(u64, u64)>,
+    /// Where it ended before the first of those.
+    old_lane_end: u64,
     pub speed: Speed,
 }
 
@@ -82,6 +86,19 @@ impl Lag {
     /// The own lane's total as far as it is executed.
     pub(crate) fn own_executed(&self) -> u64 {
         self.executed.own_lane
+    }
+
+    /// Notes where the own lane ends now, and returns where it ended `age_ms` ago.
+    pub(crate) fn follow_lane(&mut self, lane_end: u64, age_ms: u64, now_ms: u64) -> u64 {
+        match self.lane_ends.back_mut() {
+            Some((at_ms, last)) if now_ms < *at_ms + RESOLUTION_MS => *last = lane_end,
+            _ => self.lane_ends.push_back((now_ms, lane_end)),
+        }
+        let is_old = |(at_ms, _): &mut (u64, u64)| *at_ms + age_ms <= now_ms;
+        while let Some((_, end)) = self.lane_ends.pop_front_if(is_old) {
+            self.old_lane_end = end;
+        }
+        self.old_lane_end
     }
 
     pub(crate) fn results_since(&self, since_ms: u64) -> Results {
