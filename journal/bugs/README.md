@@ -222,6 +222,16 @@ The table has the worst first. The number in an id only counts, and its letter s
 | [L18](l18-exporters-freed-memory.md) | The exporter took over 512 MiB on the largest block of events | fixed |
 | [L19](l19-expiry-statements-read-whole-blocks.md) | Each statement of expiry read a whole block's results | fixed |
 | [K17](k17-bad-lines.md) | On bad or narrow lines, envelopes expire and recovery is slow | **open, in part** |
+| [RC1](rc1-refused-hold-bars-a-lead.md) | A refused hold barred that validator as a lead for 5 s | fixed |
+| [RC2](rc2-vain-tests-cut-the-rate.md) | After a second spell of heavy loss, results took over 5 s | fixed |
+| [RC3](rc3-window-doubles-once-a-second.md) | After an outage a client's window doubled only once a second | fixed |
+| [RC4](rc4-stall-narrows-admission.md) | A stall kept admission narrow after the lines were free | fixed |
+| [RC5](rc5-reordering-passes-for-a-full-line.md) | After reordered packets, new batches took up to 9 s | fixed |
+| [K17a](k17a-overload-feeds-itself.md) | A lasting overload of the lines feeds itself | **open** |
+| [K17b](k17b-member-line-too-small.md) | A member on too small a line lacks its proofs for over a minute | **open** |
+| [K17e](k17e-narrow-lines-pause-commits.md) | On narrow lines commits pause, and envelopes that were taken expire | **open** |
+| [K17f](k17f-matched-overload.md) | At twice the matched rate, little over half as many trades settle | **open** |
+| [K17g](k17g-cold-start-refuses.md) | A cold network refuses work in its first second | **open** |
 | [C8](c8-reflected-gaps.md) | Gaps in liars' lanes made honest validators flood each other | fixed |
 | [C36](c36-gap-closed-by-another-fork.md) | A liar's gap counted as closed if another fork of its lane was as long | fixed |
 | [C37](c37-forks-at-the-end-of-a-run.md) | With each small fork at the end of its lane, a liar had one honest validator send another the whole lane | fixed |

@@ -27,6 +27,9 @@ So most of the time passes before the rate is back at the old capacity, and it i
 fills the queue of one that is still small. The last row is near both limits, but failed three tests. None was run beside a TCP flow.
 A fix needs a probe that is short enough to do no harm, such as a train of packets whose spacing the receiver reports. That changes the links' format, and has not been built.
 
+Doubling once a quarter more than the old capacity is delivered took the simulation from 6.8 to 6.1 s, and is not in. With admission and clients, the scenario `shrunk` took 8 to 13 s before
+[the other fixes of recovery](../recovery-from-bad-lines.md), and 4.0, 6.3 and 4.4 s after them. So it still misses its limit in some runs.
+
 ## Known issue
 
 If a busy validator's line shrinks to a fraction of what it needs for some seconds, its links can take about 8 s to make full use of it again, and its members' envelopes wait that long. If that happens to all lines at once, new transactions

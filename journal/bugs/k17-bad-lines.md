@@ -2,6 +2,9 @@
 
 State: open, in part
 
+This page is the early history of seven faults. K17c and K17d are fixed, as [RC2](rc2-vain-tests-cut-the-rate.md) and [RC5](rc5-reordering-passes-for-a-full-line.md). Open are [K17a](k17a-overload-feeds-itself.md),
+[K17b](k17b-member-line-too-small.md), [K17e](k17e-narrow-lines-pause-commits.md), [K17f](k17f-matched-overload.md) and [K17g](k17g-cold-start-refuses.md).
+
 **How it showed.** At 732dbe8, `bad-day` with the seed 173599674 let 22,601 transactions expire, and `narrow-uplink` with
 2497447410 had a gap of 4.7 s and let 23 expire. The simulator's seeds 5, 9748 and 15540 missed the 5 s, and so does a restart
 with 25 million accounts, which takes 6.9 s to load them.
@@ -27,7 +30,7 @@ envelopes; beyond those the oldest are forgotten. Under overload a new envelope 
 
 Eight seconds of loss, up to 60%, or of jitter, up to 1.5 s, did not bring about `bad-day`'s slow results among sixteen validators on the simulated clock. Ten seconds later the worst member's p99 was at most 1,204 ms.
 
-**Tests.** The seeds are in `.ci/seeds`. `an_envelope_that_is_submitted_again_keeps_its_place_in_line` failed before, and Python has it too. `new_batches_flow_within_seconds_of_a_spell_in_which_packets_overtake_each_other` and E10's test are expected to fail. The time to load a large state has none.
+**Tests.** The seeds are in `.ci/seeds`. `an_envelope_that_is_submitted_again_keeps_its_place_in_line` failed before, and Python has it too. E10's test is expected to fail. The time to load a large state has none.
 
 **Review.** The place in line was attacked by reading. Two calls with one envelope share a place; when one ends, the other takes it again at its next look. An envelope leaves the line when it expires, so it cannot hold up new ones
 for longer than its life. The places are bounded in both clients. The test that was expected to fail has gained an assertion and lost none.
@@ -56,7 +59,7 @@ On separate machines, `national` [collapsed](../separate-machines.md#national) t
 Each has a test of the policy. **What either gains in a real overload is not measured:** we meant to, but [packed batches](../packed-batches.md) ended the overload of the lines. With both, 100 validators on 4 cores, which could execute
 five sixths of the load, gave results at a level rate for the 40 s that it lasted. That is too short for a collapse, so K17 keeps its words on one.
 
-## Known issue
+## As it was listed before the split
 
 When every line is too small for the load, commits can pause for 4 s and envelopes that were taken can expire. After bad weather,
 results can take 5 s although the network is sound again. A restart of all with 25 million accounts takes about 7 s. Sign an

@@ -1,0 +1,11 @@
+# K17f: at twice the matched rate, little over half as many trades settle
+
+State: open
+
+**Who found it.** The authors, with the lab. It was part of [K17](k17-bad-lines.md).
+
+**How it showed.** `peak --matched --rate 760000`, and `matched-overload --seed 1388973536`, settled 0.54 to 0.60 of the peak.
+
+**Cause.** Waiting envelopes expire, and a side settles nothing without the other. [The measurements and attempts](../matched-overload.md#on-32-quiet-cores).
+
+**Test.** None in CI: it is a ratio of speeds on 32 quiet cores.
