@@ -52,6 +52,7 @@ does not have was measured on one of those.
 |---|---|
 | [Admission](admission.md) | Refuse early and explicitly, and the heaviest party first. |
 | [Overload](overload.md) | Order only what one quorum holds, admit only as fast as results come, and share by one rule. |
+| [Recovery from bad lines](recovery-from-bad-lines.md) | A pause, a window or a rate that was learnt in a fault must not outlast it. |
 | [Standbys](standbys.md) | A few validators hold each envelope, and admit it if the chain passes it by. |
 | [A window, a watch and a lottery](client-window.md) | A client sends little to whoever refuses, pings only its leads, and draws its standbys from all validators. |
 | [Passes](passes.md) | A request shows who is asking, by a signature on the validator's URL, so a copy cannot pass for the original. |
