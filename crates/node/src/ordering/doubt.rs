@@ -6,18 +6,10 @@ use anyhow::{Result, bail};
 use tallyrun_consensus::{Doubt, Now, Provenance};
 use tallyrun_protocol::Timestamp;
 
-use crate::{
-    ordering::time_file::TimeFile,
-    setup::{
-        config::Config,
-        origin::{self, Note, Origin},
-    },
+use crate::setup::{
+    config::Config,
+    origin::{self, Note, Origin},
 };
-
-/// The file that says until when a validator has run beyond doubt, while its chain stood still.
-const RUNNING: &str = "RUNNING";
-/// It is written only once the last block is this old.
-const STALL_MS: u64 = 10_000;
 
 /// The system clock, and by how much the core takes it to be fast.
 #[derive(Clone, Copy)]
@@ -47,7 +39,6 @@ pub(crate) struct Judge {
     cleared_by: Option<i64>,
     has_fetched_ahead: bool,
     stage: Stage,
-    running: TimeFile,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -65,13 +56,9 @@ impl Judge {
         first_block: Option<Timestamp>,
         clock: Reading,
     ) -> Result<Self> {
-        let running = TimeFile::for_date(config.data.join(RUNNING));
-        let ran_until = running.read().and_then(|ms| ms.try_into().ok()).map(Timestamp);
-        let ran_until = ran_until.filter(|&date| date <= clock.kept()).unwrap_or_default();
         let mut judge = Self {
             config,
-            first_block: first_block.map(|date| date.max(ran_until)),
-            running,
+            first_block,
             doubt: None,
             offset: clock.offset(),
             cleared_by: None,
@@ -138,15 +125,6 @@ impl Judge {
             tracing::info!("no longer in doubt: the folder is confirmed, or the clock is right");
         }
         Ok(())
-    }
-
-    /// One whose process is restarted is like one that has run ever since, however old its last block is.
-    pub(crate) fn note_running(&mut self, clock: Reading, last_block: Timestamp) {
-        // A jump that has just been believed is yet to be judged.
-        let has_jumped = clock.offset().abs_diff(self.offset) > STALL_MS;
-        if self.doubt.is_none() && !has_jumped && clock.kept().since(last_block) > STALL_MS {
-            self.running.keep(clock.kept().0.cast_signed());
-        }
     }
 
     /// Comes before a block of this date is stored. If the clock went back with the disk, a block that is
@@ -333,47 +311,6 @@ mod tests {
             }
             judge.follow(clock(DAY_MS, 0), fetched).unwrap();
             assert_eq!(judge.doubt(), Some(Doubt::Old { ms: Timestamp::DAY_MS }), "{restarts}");
-        }
-    }
-
-    fn days_later(days: i64) -> Reading {
-        let now = Now { ms: (days * DAY_MS) as u64, ..clock(days * DAY_MS, 0).now };
-        Reading { now, fast_ms: 0 }
-    }
-
-    #[test]
-    fn having_run_through_a_stall_counts_as_a_block_does_and_ages_like_one() {
-        let (_folder, config) = folder();
-        Note::Joined.write(&config.data).unwrap();
-        let start = |days| Judge::new(config.clone(), Some(TIME), days_later(days)).unwrap();
-        for day in 0..3 {
-            let mut judge = start(day);
-            assert_eq!(judge.doubt(), None);
-            judge.note_running(days_later(day + 1), TIME);
-        }
-        for day in 4..6 {
-            let mut judge = start(day);
-            assert!(matches!(judge.doubt(), Some(Doubt::Old { .. })));
-            judge.note_running(days_later(day + 1), TIME);
-        }
-    }
-
-    #[test]
-    fn having_run_speaks_for_no_copy_no_empty_folder_and_no_jump_of_the_clock() {
-        let cases = [
-            (true, Some(TIME), days_later(1)),
-            (false, None, days_later(1)),
-            (false, Some(TIME), clock(DAY_MS, 0)),
-            (false, Some(TIME), clock(DAY_MS, DAY_MS)),
-        ];
-        for (is_copy, block, later) in cases {
-            let (_folder, config) = folder();
-            Note::Joined.write(&config.data).unwrap();
-            Judge::new(config.clone(), Some(TIME), clock(0, 0)).unwrap().note_running(later, TIME);
-            if is_copy {
-                origin::void(&config.data).unwrap();
-            }
-            assert!(Judge::new(config, block, later).unwrap().doubt().is_some());
         }
     }
 

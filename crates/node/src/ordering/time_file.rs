@@ -31,11 +31,6 @@ impl TimeFile {
         Self { path: data.join(NAME), boot, started_ms: started.as_millis() as i64, written: None }
     }
 
-    /// For a date, which also counts only until the next boot.
-    pub(crate) fn for_date(path: PathBuf) -> Self {
-        Self { path, ..Self::new(Path::new(""), Duration::ZERO) }
-    }
-
     pub(crate) fn read(&self) -> Option<i64> {
         let text = fs::read_to_string(&self.path).ok()?;
         let offset: i64 = text.split_whitespace().next()?.parse().ok()?;

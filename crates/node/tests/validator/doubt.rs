@@ -200,25 +200,6 @@ async fn after_a_long_outage_it_takes_f_and_one_more_who_stayed_up_or_confirm() 
     network.settle(6, &network.payment(1, 100_000)).await;
 }
 
-#[tokio::test]
-async fn one_that_is_restarted_in_a_long_stall_still_counts_as_having_stayed_up() {
-    let mut network = Network::running(4).await;
-    (0..2).for_each(|validator| network.stop(validator));
-    let (limit_ms, file) = (15_000, network.config(2).data.join("RUNNING"));
-    eventually(async || {
-        let last_block = network.until(2, |_| true).await.time;
-        let noted: u64 = fs::read_to_string(&file).ok()?.split_whitespace().next()?.parse().ok()?;
-        (noted > last_block.0 + limit_ms + 1_000).then_some(())
-    })
-    .await;
-    network.stop(2);
-    for validator in [2, 1, 0] {
-        network.config(validator).peers.max_absence_ms = limit_ms;
-        network.start(validator, Hooks::default());
-    }
-    network.settle(0, &network.payment(1, 100_000)).await;
-}
-
 /// As at an upgrade from release 0.3.0, which wrote no `ORIGIN`.
 #[tokio::test]
 async fn folders_of_an_earlier_release_go_on_after_a_short_stop_of_all() {
