@@ -6,7 +6,7 @@ import subprocess
 import pytest
 
 from desk import Desk
-from devnet import Devnet, eventually
+from devnet import TALLYRUN, Devnet, eventually
 
 END_THE_EPOCH = (
     "govern set-parameters --max-skew-ms 750 --max-block-work 8388608"
@@ -139,7 +139,10 @@ def test_a_survivor_that_has_met_a_second_chain_goes_on_with_its_own_once_that_i
     eventually(lambda: status(desk, 1)["committed"] > committed)
     network.kill(0)
     network.start(survivor)
-    eventually(lambda: any((network.folder / "validator-3/data").glob("FORKED-rival-*")))
+    home = network.folder / "validator-3"
+    check = [TALLYRUN, "audit", "--backup", "--config", home / "config.toml"]
+    # It stores the other chain's QC, or sees the fork if that chain is the longer one by now.
+    eventually(lambda: any(home.glob("data/FORKED-rival-*")) or subprocess.call(check) != 0)
 
     for validator in 1, 2, survivor:
         network.kill(validator)

@@ -12,7 +12,6 @@ State: fixed
 
 - `tallyrun choose-chain` takes the place of deleting notes and leaving folders out. The log still has the QCs that were replaced, so it stores the highest of them whose blocks and batches are all held.
   What it forgets may have been of its own chain, so the folder then counts as a copy.
-- After eight rounds without a page, a validator asks for its peers' last block. By [the proof of safety](../../docs/protocol.md), every block with a QC descends from each committed block of an earlier view. So one that does not, or is no higher, shows a fork.
 
 | Option | Why not |
 |---|---|
@@ -20,11 +19,11 @@ State: fixed
 | Go back to the QC of the last committed block (on paper) | By rule 7 a result can be certified above that block |
 | Store no QC before its block (on paper) | A starting validator's timeouts name it |
 | Give up a QC whose block never comes (on paper) | The block may have committed on disks that are only cut off |
-| **An operator's word, and noticing** | Chosen |
+| Also take a QC of a later view, on a block that is no higher, for a fork | Built, and undone. Its second reader showed that the proof covers only a block that committed directly. One that committed as an ancestor can have a sibling with a later QC, and one liar could then have stopped an honest validator |
+| **An operator's word** | Chosen |
 
-**Tests.** `test_a_survivor_that_has_met_a_second_chain_goes_on_with_its_own_once_that_is_chosen`, `a_shorter_chain_is_a_rival_only_with_a_true_qc_of_a_later_view` and
-`peers_that_have_no_page_for_their_qc_are_asked_for_their_last_block`. `qcs_show_a_rival_chain_only_if_they_are_true` had demanded that a later QC without a commit shows no fork, and now demands that it does.
+**Tests.** `test_a_survivor_that_has_met_a_second_chain_goes_on_with_its_own_once_that_is_chosen`.
 
 **Cost.** A command that, like `confirm`, can start a second chain if it is used falsely. No rule of voting or committing has changed.
 
-**What is left.** [CO30](co30-replayed-qc-of-a-given-up-chain.md).
+**What is left.** A survivor says `FORKED` only once the other chain has passed its height. See also [CO30](co30-replayed-qc-of-a-given-up-chain.md).

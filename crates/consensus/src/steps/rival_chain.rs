@@ -1,4 +1,4 @@
-//! Noticing that a quorum has gone on with another chain than ours, which takes more than f faults.
+//! Noticing that a quorum has committed another chain than ours, which takes more than f faults.
 
 use tallyrun_protocol::{Block, Qc};
 
@@ -6,8 +6,7 @@ use super::Consensus;
 use crate::{Misbehaviour, Notice, Record};
 
 impl Consensus {
-    /// Each of `blocks` is the parent of the next. A block with a QC can be abandoned, but every one of a later view
-    /// than a committed block descends from that.
+    /// Each of `blocks` is the parent of the next. A QC alone would prove nothing, since its block can be abandoned.
     pub(super) fn look_for_rival_chain(
         &mut self,
         blocks: &[Block],
@@ -16,15 +15,15 @@ impl Consensus {
         let (height, block) = (self.chain.committed().height, self.chain.committed().id());
         let parts = |it: &Block| it.height == height + 1 && it.parent != block;
         // Rule 9: the keys of an epoch that has ended may be anybody's.
-        let Some(last) = blocks.last().filter(|_| self.ended.is_none()) else { return Ok(()) };
-        let rivals = &blocks[blocks.iter().position(parts).unwrap_or(blocks.len())..];
+        let Some(first) = blocks.iter().position(parts).filter(|_| self.ended.is_none()) else {
+            return Ok(());
+        };
+        let (rivals, last) = (&blocks[first..], &blocks[blocks.len() - 1]);
         let is_rival = |id| rivals.iter().any(|it| it.id() == id);
         let has_pair = rivals.windows(2).any(|pair| pair[1].view.since(pair[0].view) == 1);
-        let lacks_ours = last.height <= height || !rivals.is_empty();
-        let is_proof = has_pair || lacks_ours && last.view > self.chain.committed().view;
         if let Some(state) = last.certificate.as_ref().filter(|it| is_rival(it.checkpoint.block)) {
             self.verifier.state(state)?;
-        } else if let Some(qc) = qc.filter(|qc| is_proof && qc.block == last.id()) {
+        } else if let Some(qc) = qc.filter(|qc| has_pair && qc.block == last.id()) {
             self.verifier.qc(qc)?;
         } else {
             return Ok(());

@@ -35,45 +35,13 @@ fn is_noticed(s: &mut Stage, own: &Block, blocks: Vec<Block>, qc: Option<Qc>) ->
 }
 
 #[test]
-fn qcs_show_a_rival_chain_only_if_they_are_true() {
-    for (second, is_true, noticed) in [(13, true, true), (14, true, true), (13, false, false)] {
+fn qcs_show_a_rival_chain_only_if_they_are_true_and_commit_a_block_of_it() {
+    for (second, is_true, noticed) in [(13, true, true), (14, true, false), (13, false, false)] {
         let (mut s, own, rivals) = beside_a_fork(&[12, second]);
         let quorum = s.qc(if is_true { &rivals[1] } else { &own }).quorum;
         let qc = Qc { quorum, ..s.qc(&rivals[1]) };
         assert_eq!(is_noticed(&mut s, &own, rivals, Some(qc)), noticed);
     }
-}
-
-#[test]
-fn a_shorter_chain_is_a_rival_only_with_a_true_qc_of_a_later_view() {
-    for (view, is_true, noticed) in [(50, true, true), (50, false, false), (10, true, false)] {
-        let (mut s, own, _) = beside_a_fork(&[]);
-        let end = if view == 10 { own.clone() } else { s.block(&s.tip, view) };
-        let qc = Qc { quorum: s.qc(if is_true { &end } else { &own }).quorum, ..s.qc(&end) };
-        assert_eq!(is_noticed(&mut s, &own, vec![end], Some(qc)), noticed);
-    }
-}
-
-#[test]
-fn an_abandoned_block_of_an_earlier_view_is_no_rival_however_high_it_is() {
-    for height in [9, 10, 11].map(Height) {
-        let (mut s, own, _) = beside_a_fork(&[]);
-        let abandoned = altered(&sibling(&s.tip), |it| it.height = height);
-        let qc = s.qc(&abandoned);
-        assert!(!is_noticed(&mut s, &own, vec![abandoned], Some(qc)));
-    }
-}
-
-#[test]
-fn peers_that_have_no_page_for_their_qc_are_asked_for_their_last_block() {
-    let (mut s, _, _) = beside_a_fork(&[]);
-    let theirs = s.certificates(&s.block(&s.tip, 50), None);
-    for _ in 0..200 {
-        OTHERS.into_iter().for_each(|peer| s.show(peer, theirs.clone()));
-        s.wait(100);
-    }
-    let asks = |it: &Message| matches!(it, Message::FetchBlocks { after: Height(u64::MAX), .. });
-    assert!(s.sent().any(|(_, message)| asks(message)));
 }
 
 #[test]
