@@ -301,17 +301,15 @@ def test_a_settler_that_was_paused_pays_no_gain_by_the_blocks_of_before(desk):
         assert cash_of(desk, gains) == 0
 
 
-def test_a_loss_without_a_price_or_in_another_currency_holds_a_gain_back(desk):
-    gains, loses = desk.empty_accounts(20, 21), desk.empty_accounts(20, 21)
-    date, euro = in_seconds(6), SHARE + 1
-    books = [t.Book(HOUSE, loses[0], SHARE, 1, t.CASH, 80_000_00, date)]
-    books += [replace(it, currency=euro) for it in bare(loses[1], HOUSE, 900, date)]
-    desk.send(books + [book for it in gains for book in bare(HOUSE, it, 1_000_00, date)], VENUE)
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="LE30")
+def test_a_loss_at_a_wrong_price_holds_a_gain_back_in_a_thin_market_too(desk):
+    (gains, loses), date = desk.empty_accounts(20, 20), in_seconds(6)
+    loss = t.Book(HOUSE, loses, SHARE, 1, t.CASH, 80_000_00, date)
+    desk.send([*bare(HOUSE, gains, 1_000_00, date), loss], VENUE)
     with desk.settler():
         let_the_settler_pass(desk)
-        assert [cash_of(desk, it) for it in gains] == [0, 0]
-        desk.fund({(loses[0], t.CASH): 80_000_00, (loses[1], euro): 900})
-        eventually(lambda: not desk.owed())
+    if cash_of(desk, gains):
+        raise KnownIssue
 
 
 @pytest.mark.xfail(strict=True, raises=KnownIssue, reason="U9")

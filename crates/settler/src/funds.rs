@@ -180,16 +180,6 @@ impl Leg<'_> {
         Some(largest(true)).filter(|part| 2 * part > self.size).unwrap_or_else(|| largest(false))
     }
 
-    /// Any larger part than this one moves at least so much more of the flow.
-    pub(crate) fn least_step(&self, flow: Flow, part: u128) -> i128 {
-        if !self.is_divisible {
-            return flow.amount as i128;
-        }
-        let next = (part + 1).max(self.size.div_ceil(100)).min(self.size);
-        let moved = (flow.amount * part).div_ceil(self.size);
-        ((flow.amount * next).div_ceil(self.size) - moved) as i128
-    }
-
     /// The part that moves so much of the flow, rounded down and rounded up, if it is spared nothing.
     pub(crate) fn parts_for(&self, flow: Flow, amount: i128) -> (u128, u128) {
         let (amount, all) = (amount.max(0).unsigned_abs(), flow.amount + flow.spared);

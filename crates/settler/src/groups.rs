@@ -6,7 +6,7 @@ use foldhash::{HashMap, HashSet, quality::RandomState};
 use tallyrun_protocol::{Digest, Obligation};
 
 use crate::{
-    doubts::{Doubts, Kin},
+    cover::{Pair, pair_of},
     funds::Funds,
     pass::Tactic,
     rings::Search,
@@ -27,7 +27,6 @@ type Chosen<'a> = (&'a Obligation, f64);
 pub(crate) fn group<'a>(
     mut chosen: Vec<Chosen<'a>>,
     mut funds: Funds<'a>,
-    doubts: &Doubts,
     tactic: Tactic,
 ) -> VecDeque<Vec<Candidate>> {
     let shuffle = RandomState::default();
@@ -43,90 +42,58 @@ pub(crate) fn group<'a>(
             }
         }
     };
-    let (served, outranked) = take_first_served(&mut chosen, &mut funds);
-    add(&served, None);
+    add(&take_first_served(&mut chosen, &mut funds), None);
     if let Some(search) = tactic.rings {
         for (number, ring) in
-            take_rings(&mut chosen, &mut funds, doubts, search, tactic.group).iter().enumerate()
+            take_rings(&mut chosen, &mut funds, search, tactic.group).iter().enumerate()
         {
             add(ring, Some(number));
         }
     }
-    chosen.retain(|(obligation, _)| !outranked.contains(&obligation.id));
     let family = |&(obligation, _): &Chosen<'_>| {
         if tactic.by_pairs || funds.ties.on(obligation).is_some() {
-            shuffle.hash_one(doubts.kin_of(obligation))
+            shuffle.hash_one(pair_of(obligation))
         } else {
             shuffle.hash_one(obligation.asset)
         }
     };
-    // Where a family takes several envelopes, the nets that depend on each other share the first.
-    chosen.sort_by_cached_key(|it @ (net, _)| {
-        (family(it), !doubts.concern(net), funds.ties.on(net).is_none())
-    });
+    chosen.sort_by_cached_key(family);
     chosen.chunk_by(|one, next| family(one) == family(next)).for_each(|kin| add(kin, None));
     groups
 }
 
-/// The trades that by their rank get funds which do not suffice for all trades, and the legs that bring those funds
-/// in. Each is held to its part, since they may take several envelopes. Also returns the trades that get nothing of
-/// such proceeds, which a later round of the pass would find unspent.
-fn take_first_served<'a>(
-    chosen: &mut Vec<Chosen<'a>>,
-    funds: &mut Funds<'a>,
-) -> (Vec<Chosen<'a>>, HashSet<Digest>) {
+/// The trades that by their rank get funds which do not suffice for all trades, in that order.
+fn take_first_served<'a>(chosen: &mut Vec<Chosen<'a>>, funds: &mut Funds<'a>) -> Vec<Chosen<'a>> {
     let trades = chosen.iter().filter(|(obligation, _)| obligation.trade.is_some());
-    let mut choices = Vec::from_iter(trades.filter_map(|trade| choice(trade, funds)));
+    let mut choices = Vec::from_iter(
+        trades.filter_map(|&(trade, share)| Some(Choice::new(funds.leg(trade)?, share))),
+    );
     let scarce = serve_by_rank(&mut choices, &mut funds.sure);
-    let feeds = |it: &Choice<'_>, part| it.leg.moves(part).any(|flow| scarce.contains(&flow.to));
-    if !scarce.is_empty() {
-        let nets = chosen.iter().filter(|(obligation, _)| obligation.trade.is_none());
-        let nets = nets.filter_map(|net| choice(net, funds));
-        let trades = choices.len();
-        choices.extend(nets.filter(|net| feeds(net, net.ration)));
-        if choices.len() > trades {
-            serve_by_rank(&mut choices, &mut funds.sure);
-        }
-    }
-    let is_a_trade = |it: &&Choice<'_>| it.leg.obligation.trade.is_some();
-    let paid = choices.iter().filter(is_a_trade).flat_map(|it| it.leg.moves(it.part));
-    let spent = HashSet::from_iter(paid.map(|flow| flow.from).filter(|it| scarce.contains(it)));
-    let brought = choices.iter().flat_map(|it| it.leg.moves(it.part));
-    let promised = HashSet::from_iter(brought.map(|flow| flow.to).filter(|it| spent.contains(it)));
-    let (mut served, mut outranked) = (Vec::new(), HashSet::default());
-    for it @ &Choice { ref leg, part, .. } in &choices {
-        let spends = |places: &HashSet<usize>| {
-            is_a_trade(&it) && leg.moves(leg.size).any(|flow| places.contains(&flow.from))
-        };
-        // A tied net stays with its pair.
-        let brings = !leg.is_tied && leg.moves(part).any(|flow| promised.contains(&flow.to));
-        if part > 0 && spends(&spent) || brings {
-            served.push((leg.obligation, part as f64 / leg.size as f64));
-        } else if spends(&promised) {
-            outranked.insert(leg.obligation.id);
-        }
-    }
+    choices.retain(|choice| choice.leg.moves(choice.part).any(|flow| scarce.contains(&flow.from)));
+    let served = Vec::from_iter(choices.iter().map(|choice| (choice.leg.obligation, 1.0)));
     take_out(chosen, served.iter());
-    (served, outranked)
+    served
 }
 
 /// The rings of which something can settle without any other leg than the nets that are tied to theirs.
 fn take_rings<'a>(
     chosen: &mut Vec<Chosen<'a>>,
     funds: &mut Funds<'a>,
-    doubts: &Doubts,
     search: Search,
     most_legs: usize,
 ) -> Vec<Vec<Chosen<'a>>> {
     let ties = funds.ties;
-    let is_tied = |&(net, _): &Chosen<'a>| ties.on(net).is_some() || doubts.concern(net);
-    let mut tied = HashMap::<Kin, Vec<_>>::default();
+    let is_tied = |&(net, _): &Chosen<'a>| ties.on(net).is_some();
+    let mut tied = HashMap::<Pair, Vec<_>>::default();
     for net in chosen.iter().copied().filter(is_tied) {
-        tied.entry(doubts.kin_of(net.0)).or_default().push(net);
+        tied.entry(pair_of(net.0)).or_default().push(net);
     }
     let mut rings = Vec::new();
     for places in search.rings(chosen.iter().map(|&(obligation, _)| obligation)) {
         let mut ring = Vec::from_iter(places.into_iter().map(|place| chosen[place]));
+        let choice = |&(obligation, share): &Chosen<'a>, funds: &mut Funds<'a>| {
+            Some(Choice::new(funds.leg(obligation)?, share))
+        };
         // Funds that are there go round by themselves.
         let needs_the_ring = |leg| {
             choice(leg, funds).is_some_and(|it| it.leg.affordable_part(it.ration, &funds.sure) == 0)
@@ -134,9 +101,8 @@ fn take_rings<'a>(
         if !ring.iter().all(needs_the_ring) {
             continue;
         }
-        let pairs = HashSet::from_iter(
-            ring.extract_if(.., |net| is_tied(net)).map(|net| doubts.kin_of(net.0)),
-        );
+        let pairs =
+            HashSet::from_iter(ring.extract_if(.., |net| is_tied(net)).map(|net| pair_of(net.0)));
         // Another ring may have taken them.
         let Some(nets) = pairs.iter().map(|pair| tied.get(pair)).collect::<Option<Vec<_>>>() else {
             continue;
@@ -156,10 +122,6 @@ fn take_rings<'a>(
     }
     take_out(chosen, rings.iter().flatten());
     rings
-}
-
-fn choice<'a>(&(obligation, share): &Chosen<'a>, funds: &mut Funds<'a>) -> Option<Choice<'a>> {
-    Some(Choice::new(funds.leg(obligation)?, share))
 }
 
 fn take_out<'a: 'b, 'b>(chosen: &mut Vec<Chosen<'a>>, taken: impl Iterator<Item = &'b Chosen<'a>>) {

@@ -6,9 +6,9 @@
 //! It has validators agree once on what is due, and from then on follows the certified chain (`shift`, `view`,
 //! `accounts`), whose events also give each net its value (`worth`, `history`). A *pass* groups all that it may
 //! settle (`authority`, `pass`, `groups`, `rings`), less the nets that are better left out (`rationing`). Each
-//! *round* turns the next groups into sets that leave nobody short (`funds`, `trim`, `queues`), whatever becomes of those that
+//! *round* turns the next groups into sets that leave nobody short (`funds`, `trim`), whatever becomes of those that
 //! are still `underway` (`claims`, `window`). No set pays a member its gains before its losses, however stale it is
-//! (`cover`, `doubts`). Whoever spoils a set is kept out of the next ones (`setbacks`), and nobody gets all of the day's work
+//! (`cover`). Whoever spoils a set is kept out of the next ones (`setbacks`), and nobody gets all of the day's work
 //! (`budget`).
 
 mod accounts;
@@ -16,12 +16,10 @@ mod authority;
 mod budget;
 mod claims;
 mod cover;
-mod doubts;
 mod funds;
 mod groups;
 mod history;
 mod pass;
-mod queues;
 mod rationing;
 mod rings;
 mod setbacks;

@@ -10,14 +10,13 @@ use tokio::time::Instant;
 
 use crate::budget::Budget;
 use crate::claims::{Claim, Claims};
-use crate::cover::{Ties, pair_of};
-use crate::doubts::{Doubts, Kin};
+use crate::cover::{Pair, Ties, pair_of};
 use crate::funds::{Flow, Funds, Position};
 use crate::groups::{Candidate, group};
 use crate::rationing::Rationing;
 use crate::rings::Search;
 use crate::setbacks::{Setbacks, Way};
-use crate::trim::{Choice, choose, rank};
+use crate::trim::{Choice, fill, rank};
 use crate::view::View;
 
 /// The usual legs of one envelope. A block takes little of its heaviest lanes unless the others have as much, so
@@ -118,8 +117,7 @@ impl Pass {
         let chosen =
             chosen.filter(|&(obligation, share)| share > 0.0 && !sent.contains(&obligation.id));
         let no_claims = Claims::default();
-        let doubts = Doubts::of(view);
-        let groups = group(chosen.collect(), Funds::new(view, &ties, &no_claims), &doubts, tactic);
+        let groups = group(chosen.collect(), Funds::new(view, &ties, &no_claims), tactic);
         Self { groups, holds_back }
     }
 
@@ -148,10 +146,9 @@ impl Pass {
     ) -> Vec<Parcel> {
         let ties = Ties::of(view);
         let mut funds = Funds::new(view, &ties, underway);
-        let doubts = Doubts::of(view);
         let mut parcels = Vec::new();
         for group in self.groups.drain(..envelopes.min(self.groups.len())) {
-            let sets = plan(&group, view, &mut funds, &doubts, setbacks, budget);
+            let sets = plan(&group, view, &mut funds, setbacks, budget);
             if !sets.is_empty() {
                 let parcel = reserve(sets, &mut funds, view);
                 parcel.sets.iter().for_each(|set| budget.charge(set));
@@ -188,7 +185,6 @@ fn plan<'a>(
     group: &[Candidate],
     view: &'a View,
     funds: &mut Funds<'a>,
-    doubts: &Doubts,
     setbacks: &Setbacks,
     budget: &Budget,
 ) -> Vec<Vec<Choice<'a>>> {
@@ -196,9 +192,7 @@ fn plan<'a>(
     let mut together = Vec::new();
     let mut apart = Vec::new();
     let mut rings = HashMap::<usize, Vec<_>>::default();
-    let mut tied = HashMap::<Kin, Vec<_>>::default();
-    // One that the ledger refuses must show, or it would spoil each set of its pair.
-    let is_in_doubt = |net| doubts.concern(net) && !setbacks.is_unexplained(net, now);
+    let mut tied = HashMap::<Pair, Vec<_>>::default();
     for &Candidate { id, share, ring } in group {
         let due = view.due.get(&id).filter(|due| budget.allows(&due.obligation));
         let Some(leg) = due.and_then(|due| funds.leg(&due.obligation)) else { continue };
@@ -206,8 +200,8 @@ fn plan<'a>(
         match (setbacks.way(choice.leg.obligation, now), ring) {
             (Way::InASet, _) => together.push(choice),
             (Way::Alone, Some(ring)) => rings.entry(ring).or_default().push(choice),
-            (Way::Alone, None) if choice.leg.is_tied || is_in_doubt(choice.leg.obligation) => {
-                tied.entry(doubts.kin_of(choice.leg.obligation)).or_default().push(choice);
+            (Way::Alone, None) if choice.leg.is_tied => {
+                tied.entry(pair_of(choice.leg.obligation)).or_default().push(choice);
             }
             (Way::Alone, None) => apart.push(choice),
             (Way::NotYet, _) => {}
@@ -217,8 +211,9 @@ fn plan<'a>(
     let mut kept = keep_for(&apart, &together, &mut funds.sure);
     let sets = [together].into_iter().chain(apart.into_iter().map(|choice| vec![choice]));
     let chosen = |mut set: Vec<Choice<'a>>| {
-        choose(&mut set, &mut funds.sure, doubts);
+        fill(&mut set, &mut funds.sure);
         kept.drain(..).for_each(|flow| funds.sure[flow.from] += flow.amount as i128);
+        set.retain(|choice| choice.part > 0);
         set.iter().for_each(|choice| funds.drop_credit(&choice.leg));
         (!set.is_empty()).then_some(set)
     };

@@ -244,17 +244,13 @@ impl Setbacks {
         self.refused.retain(|_, penalty| is_recent(penalty));
     }
 
-    pub(crate) fn is_unexplained(&self, obligation: &Obligation, now: Instant) -> bool {
-        self.unexplained.get(&obligation.id).is_some_and(|penalty| now < penalty.until)
-    }
-
     pub(crate) fn way(&self, obligation: &Obligation, now: Instant) -> Way {
         let lasts = |penalty: Option<&Penalty>| penalty.is_some_and(|penalty| now < penalty.until);
         let has_culprit =
             obligation.sides().iter().any(|side| lasts(self.members.get(&side.member)));
         if lasts(self.refused.get(&obligation.id)) {
             Way::NotYet
-        } else if has_culprit || self.is_unexplained(obligation, now) {
+        } else if has_culprit || lasts(self.unexplained.get(&obligation.id)) {
             Way::Alone
         } else {
             Way::InASet

@@ -14,7 +14,7 @@ use crate::{
     budget::Budget,
     history::History,
     pass::{Parcel, Pass, Set, Tactic},
-    setbacks::{Cause, Setbacks, Way},
+    setbacks::{Cause, Setbacks},
     underway::Underway,
     view::View,
 };
@@ -146,12 +146,8 @@ impl<'a> Shift<'a> {
             self.unknown_accounts(self.view.due.values().map(|due| &due.obligation)),
         )
         .await?;
-        let now = Instant::now();
         let may_settle = |obligation: &_| {
-            // No trade is to wait for the proceeds of what will not be sent.
-            self.setbacks.way(obligation, now) != Way::NotYet
-                && self.authority.may_settle(obligation)
-                && self.budget.allows(obligation)
+            self.authority.may_settle(obligation) && self.budget.allows(obligation)
         };
         Ok(Pass::new(&self.view, tactic, self.underway.parcels(), may_settle))
     }

@@ -2,14 +2,10 @@
 
 use std::{cmp::Reverse, collections::BTreeSet};
 
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use tallyrun_protocol::{Digest, Obligation};
 
-use crate::{
-    doubts::Doubts,
-    funds::Leg,
-    queues::{NEVER, Queues},
-};
+use crate::funds::Leg;
 
 /// After so many turns a cut takes at least a thousandth of its leg. That doubles with every second turn, so that
 /// cuts cannot circle for long.
@@ -17,8 +13,6 @@ const FINE_TURNS: u32 = 10;
 const DOUBLINGS: u32 = 10;
 /// A cent could go round a ring of trades for ever, so they are tried again only so often for each leg of the set.
 const WAKINGS: usize = 32;
-/// Scarce funds could go to one waiting gain after another, so after so many tries all those leave the set at once.
-const FINE_TRIES: u32 = 4;
 
 /// A leg of a set that is being planned.
 pub(crate) struct Choice<'a> {
@@ -52,24 +46,6 @@ impl<'a> Choice<'a> {
         }
         self.part > had
     }
-
-    /// For each place that it pays from, the funds at which it is worth trying again. Where it plainly lacks
-    /// something, it waits for that alone.
-    fn needs(&self, funds: &[i128]) -> impl Iterator<Item = (usize, i128)> + use<> {
-        let flows = [self.leg.flows[0], self.leg.flows[1]];
-        let steps = flows.map(|flow| self.leg.least_step(flow, self.part));
-        let lacked =
-            (0..2).find(|&nth| flows[nth].amount > 0 && funds[flows[nth].from] < steps[nth]);
-        let needs = [0, 1].map(|nth| match lacked {
-            _ if self.part >= self.ration || flows[nth].amount == 0 => NEVER,
-            Some(lacked) if lacked == nth => steps[nth],
-            Some(_) => NEVER,
-            None if funds[flows[nth].from] >= flows[nth].amount as i128 => NEVER,
-            None => funds[flows[nth].from] + 1,
-        });
-        let paid = flows.into_iter().zip(needs).filter(|(flow, _)| flow.amount > 0);
-        paid.map(|(flow, need)| (flow.from, need))
-    }
 }
 
 /// The latest day's and then the smallest are the last to be served, and the first to be cut. A dated payment has
@@ -83,56 +59,34 @@ pub(crate) fn rank(choice: &Choice<'_>) -> (u64, Reverse<u128>, Digest) {
 /// trades that lack it. Returns where trades have lacked funds.
 pub(crate) fn serve_by_rank(set: &mut [Choice<'_>], funds: &mut [i128]) -> HashSet<usize> {
     set.sort_by_cached_key(rank);
-    let (mut scarce, mut queues) = (HashSet::default(), Queues::default());
-    let mut wakings_left = WAKINGS * set.len();
-    // Places that have gained, each after the trade that was the first there when it was last looked at.
-    let mut woken = BTreeSet::new();
+    let mut lacking = HashMap::<usize, Vec<usize>>::default();
+    let (mut woken, mut wakings_left) = (BTreeSet::new(), WAKINGS * set.len());
     for newest in 0..set.len() {
-        let Choice { ref leg, part, ration, .. } = set[newest];
-        let is_a_trade = leg.obligation.trade.is_some();
+        let leg = &set[newest].leg;
         let short = leg.moves(leg.size).filter(|flow| funds[flow.from] < flow.amount as i128);
-        scarce.extend(short.map(|flow| flow.from).filter(|_| is_a_trade && part < ration));
-        let mut next = Some((newest, None));
-        while let Some((turn, woken_at)) = next.take() {
-            let choice = &mut set[turn];
-            let has_grown = choice.take_alone(funds);
-            if woken_at.is_some() || is_a_trade && choice.part < choice.ration {
-                choice.needs(funds).for_each(|(place, need)| queues.set(place, turn, need));
-            }
-            let first_at = |place| Some((queues.first(place, funds[place])?, place));
-            let gains = choice.leg.moves(choice.leg.size).filter(|_| has_grown);
-            woken.extend(gains.map(|flow| flow.to).chain(woken_at).filter_map(first_at));
-            while next.is_none()
-                && let Some(seen) = woken.pop_first()
-            {
-                match first_at(seen.1).filter(|_| wakings_left > 0) {
-                    Some(first) if first == seen => next = Some((first.0, Some(first.1))),
-                    later => woken.extend(later),
+        for flow in short.filter(|_| leg.obligation.trade.is_some()) {
+            lacking.entry(flow.from).or_default().push(newest);
+        }
+        let mut next = Some(newest);
+        while let Some(place) = next {
+            let choice = &mut set[place];
+            if choice.take_alone(funds) {
+                let gains = choice.leg.moves(choice.leg.size);
+                let waiting = gains.filter_map(|flow| lacking.get(&flow.to)).flatten();
+                for &earlier in waiting.take(wakings_left) {
+                    wakings_left -= 1;
+                    woken.insert(earlier);
                 }
             }
-            wakings_left -= usize::from(next.is_some());
+            next = woken.pop_first();
         }
     }
-    scarce
-}
-
-/// Fills the set without the gains that must wait, and keeps the legs that have a part.
-pub(crate) fn choose(set: &mut Vec<Choice<'_>>, funds: &mut [i128], doubts: &Doubts) {
-    for tries in 1.. {
-        fill(set, funds);
-        let taken = set.iter().filter(|choice| choice.part > 0 || tries > FINE_TRIES);
-        let early = doubts.forbid(taken.map(|it| (it.leg.obligation.id, it.part == it.leg.size)));
-        if early.is_empty() {
-            return set.retain(|choice| choice.part > 0);
-        }
-        set.iter_mut().for_each(|choice| choice.take(0, funds));
-        set.retain(|choice| !early.contains(&choice.leg.obligation.id));
-    }
+    lacking.into_keys().collect()
 }
 
 /// Where cash is short, cuts spread through a large set until little is left. So it first gets what each leg can
 /// have alone, then what each ring and each security can, and last what takes several.
-fn fill(set: &mut [Choice<'_>], funds: &mut [i128]) {
+pub(crate) fn fill(set: &mut [Choice<'_>], funds: &mut [i128]) {
     let asset = |choice: &Choice<'_>| choice.leg.obligation.asset;
     serve_by_rank(set, funds);
     set.sort_by_key(|choice| choice.ring);
