@@ -1,4 +1,4 @@
-"""With `sslrootcert`, the export takes the certificates that `psql` takes, and no others."""
+"""With `sslrootcert`, the export refuses the certificates that `psql` refuses."""
 
 import contextlib
 import os
@@ -10,10 +10,12 @@ from pathlib import Path
 import pytest
 
 from devnet import Devnet, eventually
+from known_issue import KnownIssue
 from readers import Postgres, ask
 from test_export_connections import export_once
 
 AUTHORITY, PLAIN = "basicConstraints=critical,CA:true", "basicConstraints=CA:false"
+SERVER = f"{PLAIN}\nsubjectAltName=DNS:localhost"
 # Each with its common name, issuer, extensions and days. One without extensions is of version 1.
 CERTIFICATES = {
     "root": ("root", "root", AUTHORITY, 9),
@@ -23,16 +25,19 @@ CERTIFICATES = {
     "manual": ("localhost", "manual", AUTHORITY, 9),
     "expired": ("localhost", "expired", AUTHORITY, -1),
     "misnamed": ("localhost", "misnamed", f"{AUTHORITY}\nsubjectAltName=DNS:other", 9),
-    "plain": ("localhost", "root", PLAIN, 9),
-    "old": ("localhost", "root", "", 9),
-    "far": ("localhost", "middle", "", 9),
+    "sound": ("localhost", "root", SERVER, 9),
+    "by-middle": ("localhost", "middle", SERVER, 9),
+    "lapsed": ("lapsed", "lapsed", AUTHORITY, -1),
+    "by-lapsed": ("localhost", "lapsed", SERVER, 9),
+    "lay": ("lay", "lay", PLAIN, 9),
+    "by-lay": ("localhost", "lay", SERVER, 9),
     "other": ("other", "root", "", 9),
     "forged": ("localhost", "twin", "", 9),
     "leaf": ("leaf", "root", PLAIN, 9),
     "by-leaf": ("localhost", "leaf", "", 9),
     "by-other": ("localhost", "other", "", 9),
 }
-TAKEN = [("self", "self"), ("manual", "manual"), *((it, "root") for it in ("plain", "old", "far"))]
+TAKEN = [("sound", "root"), ("by-middle", "root")]
 REFUSED = [("self", "manual"), ("expired", "expired"), ("misnamed", "misnamed")]
 REFUSED += [(it, "root") for it in ("manual", "other", "forged", "by-leaf", "by-other")]
 
@@ -50,7 +55,7 @@ def folder():
         folder = Path(name)
         for own, (subject, issuer, extensions, days) in CERTIFICATES.items():
             (folder / "extensions").write_text(extensions)
-            kind = "rsa:2048" if own in ("root", "old") else "ec -pkeyopt ec_paramgen_curve:P-256"
+            kind = "rsa:2048" if own == "root" else "ec -pkeyopt ec_paramgen_curve:P-256"
             by = f"-key {own}.key" if issuer == own else f"-CA {issuer}.pem -CAkey {issuer}.key"
             by += " -extfile extensions" if extensions else ""
             script = f"""
@@ -63,14 +68,14 @@ def folder():
         yield folder
 
 
-@pytest.mark.parametrize("version", ["TLSv1.2", "TLSv1.3"])
-def test_it_judges_a_certificate_as_psql_does(network, folder, version):
-    settings = "ssl=on", f"ssl_max_protocol_version={version}"
+@pytest.fixture(scope="module")
+def verdicts(network, folder):
+    """Whether `psql` and the export take a server's certificate, under an authority's file."""
     files = [f"ssl_{it}_file={folder}/root.chain" for it in ("cert", "key")]
-    with contextlib.closing(Postgres(*settings, *files)) as postgres:
+    with contextlib.closing(Postgres("ssl=on", *files)) as postgres:
         books = postgres.create()
 
-        def verdicts(own: str, authority: str) -> tuple[bool, bool]:
+        def judge(own: str, authority: str) -> tuple[bool, bool]:
             plain, chain = f"{books}?sslmode=disable", f"{folder}/{own}.chain"
             for it in "cert", "key":
                 ask(plain, f"ALTER SYSTEM SET ssl_{it}_file = '{chain}'")
@@ -81,5 +86,18 @@ def test_it_judges_a_certificate_as_psql_does(network, folder, version):
             assert status == 0 or "certificate" in errors, errors
             return subprocess.call(["psql", url, "-Xqc", ""]) == 0, status == 0
 
-        for case in TAKEN + REFUSED:
-            assert verdicts(*case) == (case in TAKEN,) * 2, case
+        yield judge
+
+
+def test_it_judges_a_certificate_as_psql_does(verdicts):
+    for case in TAKEN + REFUSED:
+        assert verdicts(*case) == (case in TAKEN,) * 2, case
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="EX52")
+@pytest.mark.parametrize("authority", ["lapsed", "lay", "middle"])
+def test_it_judges_the_named_authority_as_psql_does(verdicts, authority):
+    by_psql, by_the_export = verdicts(f"by-{authority}", authority)
+    assert not by_psql
+    if by_the_export:
+        raise KnownIssue

@@ -14,6 +14,7 @@ import pytest
 import trustme
 
 from devnet import PATIENCE, TALLYRUN, Devnet, eventually
+from known_issue import KnownIssue
 from outside import ports
 from pooler import POOL, pooler_of
 from readers import Postgres, ask
@@ -283,3 +284,22 @@ def test_each_host_gets_its_own_fallback_and_password(network, books, tmp_path):
             url = f"postgresql://{server.username}@{hosts}{server.path}?sslmode=prefer"
             status, errors = export_once(network, url, PGPASSFILE=file)
             assert status == 0, errors
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="EX38")
+def test_a_self_signed_certificate_may_be_its_own_authority(network, server_files):
+    own, key = server_files / "self.pem", server_files / "self.key"
+    request = "openssl req -x509 -nodes -subj /CN=localhost -addext subjectAltName=DNS:localhost"
+    subprocess.run([*request.split(), "-out", own, "-keyout", key], check=True)
+    shutil.chown(key, server_files.stat().st_uid)
+    settings = "ssl=on", f"ssl_cert_file={own}", f"ssl_key_file={key}"
+    # The module's other server has the usual port.
+    with ports.claim(1, least=30_000) as port, pytest.MonkeyPatch.context() as patch:
+        patch.setenv("PGPORT", str(port))
+        with contextlib.closing(Postgres(*settings)) as postgres:
+            url = f"{postgres.create()}?sslmode=verify-full&sslrootcert={own}"
+            assert ask(url, "SELECT 1") == "1"
+            status, errors = export_once(network, url)
+    if "CaUsedAsEndEntity" in errors:
+        raise KnownIssue(errors)
+    assert status == 0, errors

@@ -11,6 +11,7 @@ import pytest
 from desk import open_desk
 from devnet import PATIENCE, eventually
 from exports import copy_of, take_back_to_format_11
+from known_issue import KnownIssue
 from pooler import pooler_of
 from readers import Postgres, ask
 from test_export_failover import pay
@@ -81,16 +82,16 @@ def test_readers_in_opposite_orders_cannot_put_a_migration_off_for_ever(desk, bo
     assert set(re.findall(r"ERROR: +(\w{5})", log.read_text())) <= {"40P01", "25P02"}
 
 
-@pytest.mark.parametrize("standby", ["behind the pooler", "in the URL"])
-def test_a_server_that_hangs_behind_a_pooler_is_left_and_ends_a_reader(desk, books, standby):
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="EX51")
+def test_a_server_that_hangs_behind_a_pooler_is_left_and_ends_a_reader(desk, books):
     server = urlsplit(books).netloc.split("@")[1]
     with (
         host_that_can_hang(books) as (host, hung),
         pooler_of(books.replace(server, host), size=30) as pooler,
         contextlib.ExitStack() as stack,
     ):
-        hosts = urlsplit(pooler.url).netloc.split("@")[1] + f",{server}" * (standby == "in the URL")
-        url = f"{books.replace(server, hosts)}?connect_timeout=2"
+        hosts = urlsplit(pooler.url).netloc.split("@")[1] + f",{server}"
+        url = f"{books.replace(server, hosts)}?connect_timeout=5"
         time = desk.client.account(0).proof.checkpoint.time
         dividend = f"entitlements S1 --at {time} --rate 1 --from 0 --out hung --postgres {url}"
         exporter = stack.enter_context(exporting(desk, url))
@@ -99,8 +100,13 @@ def test_a_server_that_hangs_behind_a_pooler_is_left_and_ends_a_reader(desk, boo
             reader = stack.enter_context(running(desk, dividend, stderr=subprocess.PIPE))
             waiting_for(books, "obligation_events")
             hung.set()
-        if standby == "behind the pooler":
-            pooler.fail_over_to(books)
+        _, height = pay(desk)
+        # Without a pooler, both notice within twice their `connect_timeout`.
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            exporter.wait(20)
+        assert exporter.poll() is None
+        if reader.poll() is None or ask(books, f"SELECT height < {height} FROM progress") == "t":
+            raise KnownIssue
         assert_it_goes_on(desk, books, exporter)
         assert "check the URL" in reader.communicate(timeout=PATIENCE)[1]
 

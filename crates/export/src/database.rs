@@ -7,7 +7,6 @@ mod password;
 mod protection;
 mod server;
 mod syntax;
-mod verifier;
 
 use std::{error::Error as _, fmt::Write, path::PathBuf, pin::pin, str::FromStr, time::Duration};
 
@@ -17,7 +16,7 @@ use tokio_postgres::{Config, error::SqlState};
 
 pub(crate) use self::{
     connection::{Activity, Connection, Transaction},
-    server::{Forbearance, Server},
+    server::Server,
 };
 use self::{
     hosts::{Host, SESSION_KINDS},

@@ -73,8 +73,6 @@ pub(super) enum Failure {
     Refused(#[from] tokio_postgres::Error),
     #[error("it is not what target_session_attrs asks for")]
     OtherKind,
-    #[error("the server that answers now knows nothing of the step that was begun")]
-    StepLost,
 }
 
 impl Failure {

@@ -16,7 +16,6 @@ use tokio_postgres_rustls::MakeRustlsConnect;
 use super::{
     hosts::Host,
     options::{Options, Setting},
-    verifier::Verifier,
 };
 use crate::Error;
 
@@ -77,23 +76,19 @@ impl Protection {
             config.ssl_negotiation(SslNegotiation::Direct);
         }
 
-        let (roots, named) = match wish {
-            Wish::Disable => (RootCertStore::empty(), Vec::new()),
+        let authorities = match wish {
+            Wish::Disable => RootCertStore::empty(),
             // TLS comes only after the clear was refused, so without authorities there is no connection.
-            Wish::Allow => authorities(options).unwrap_or((RootCertStore::empty(), Vec::new())),
+            Wish::Allow => authorities(options).unwrap_or(RootCertStore::empty()),
             Wish::Prefer | Wish::Require => authorities(options)?,
         };
         #[expect(deprecated, reason = "ring is not post-quantum, but needs only a C compiler")]
         let provider = Arc::new(rustls::crypto::ring::default_provider());
-        let algorithms = provider.signature_verification_algorithms;
         let mut tls = ClientConfig::builder_with_provider(provider)
             .with_protocol_versions(&versions(options)?)
             .expect("ring has both versions")
-            .with_root_certificates(roots.clone())
+            .with_root_certificates(authorities)
             .with_no_client_auth();
-        if !named.is_empty() {
-            tls.dangerous().set_certificate_verifier(Verifier::new(roots, &named, algorithms));
-        }
         tls.enable_sni = options.choice("sslsni", &[("0", false), ("1", true)])?.unwrap_or(true);
         tls.alpn_protocols = vec![b"postgresql".into()];
         Ok(Self { tls: MakeRustlsConnect::new(tls), wish })
@@ -135,8 +130,7 @@ fn versions(options: &Options) -> Result<Vec<&'static SupportedProtocolVersion>,
     Ok([(3, &TLS13), (2, &TLS12)].into_iter().filter_map(allowed).collect())
 }
 
-/// With their certificates, if they are those of a file and not the system's.
-fn authorities(options: &Options) -> Result<(RootCertStore, Vec<CertificateDer<'static>>), Error> {
+fn authorities(options: &Options) -> Result<RootCertStore, Error> {
     let named = match options.get("sslrootcert") {
         Some(Setting { value, .. }) if value == "system" => None,
         Some(Setting { source, value }) => Some((*source, PathBuf::from(value))),
@@ -145,7 +139,7 @@ fn authorities(options: &Options) -> Result<(RootCertStore, Vec<CertificateDer<'
     let mut authorities = RootCertStore::empty();
     let Some((source, file)) = named else {
         authorities.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
-        return Ok((authorities, Vec::new()));
+        return Ok(authorities);
     };
     if let Some(revoked) = users_file("root.crl") {
         return Err(Error::Setting(format!(
@@ -159,9 +153,9 @@ fn authorities(options: &Options) -> Result<(RootCertStore, Vec<CertificateDer<'
     let certificates = CertificateDer::pem_file_iter(&file)
         .and_then(Iterator::collect::<Result<Vec<_>, _>>)
         .map_err(|error| unusable(error.to_string()))?;
-    match authorities.add_parsable_certificates(certificates.clone()) {
+    match authorities.add_parsable_certificates(certificates) {
         (0, _) => Err(unusable("it holds no certificate in PEM".into())),
-        _ => Ok((authorities, certificates)),
+        _ => Ok(authorities),
     }
 }
 

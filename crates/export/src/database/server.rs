@@ -6,7 +6,6 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use tokio::time::sleep;
-use tokio_postgres::types::Type;
 
 use super::{
     Connection, Database, NETWORK_TIMEOUT,
@@ -29,28 +28,6 @@ const SILENT: &str = "
     WHERE wait_event_type = 'Client'
       AND EXISTS (SELECT FROM exporters WHERE pg_blocking_pids(pid) && ARRAY(TABLE exporters))";
 
-/// A pooler answers logins by itself, so only a query shows whether its server is at our step. It also keeps that
-/// query waiting while it has no session to lend, so a step is given up only after so many in a row.
-const QUERIES_IN_VAIN: u32 = 6;
-/// Whether another transaction of this user's may have been open for so many seconds.
-const AT_A_STEP: &str = "
-    SELECT FROM pg_stat_activity
-    WHERE (datname, usename) = (current_database(), session_user) AND pid <> pg_backend_pid()
-      AND state IS DISTINCT FROM 'idle' AND (xact_start > now() - make_interval(secs => $1)) IS NOT TRUE";
-
-/// For how many queries in vain an exporter waits. It doubles whenever that gives a step up, which may have been a
-/// long one in a pool's only session.
-pub(crate) struct Forbearance(u32);
-
-impl Default for Forbearance {
-    fn default() -> Self {
-        Self(QUERIES_IN_VAIN)
-    }
-}
-
-/// Why a server is left, and the one that is ready in its place.
-pub(crate) type Departure = (Error, Option<(Server, Connection)>);
-
 pub(crate) struct Server {
     database: Database,
     host: Host,
@@ -59,11 +36,7 @@ pub(crate) struct Server {
 
 impl Database {
     pub(crate) async fn connect(&self) -> Result<(Server, Connection), Error> {
-        self.connect_except(None).await
-    }
-
-    async fn connect_except(&self, except: Option<&Host>) -> Result<(Server, Connection), Error> {
-        let (host, connection) = self.find(except).await?;
+        let (host, connection) = self.find(None).await?;
         let activity = connection.activity.clone();
         Ok((Server { database: self.clone(), host, activity }, connection))
     }
@@ -86,85 +59,44 @@ impl Server {
         self.database.connect_timeout.map_or(NETWORK_TIMEOUT, |limit| limit.min(NETWORK_TIMEOUT))
     }
 
-    /// Fails unless the server that now answers at this address is at a step that may be ours.
-    async fn find_the_step(&self, connection: &Connection) -> Result<(), Failure> {
-        let age = self.period().as_secs_f64() / 2.0;
-        let ask = async {
-            // One message with an unnamed statement leaves nothing in a pool's session.
-            let steps = connection.client.query_typed(AT_A_STEP, &[(&age, Type::FLOAT8)]).await?;
-            if steps.is_empty() { Err(Failure::StepLost) } else { Ok(()) }
-        };
-        self.database.in_time(ask).await
-    }
-
     /// For a reader, which cannot go on elsewhere. It gives `step` up if the server answers nobody.
     pub(crate) async fn unless_hung<T>(
         &self,
         step: impl Future<Output = Result<T, Error>>,
     ) -> Result<T, Error> {
         let hung = async {
-            let mut in_vain = 0;
             loop {
                 sleep(self.period()).await;
-                match Box::pin(self.log_in()).await {
-                    Ok(connection) => match self.find_the_step(&connection).await {
-                        Ok(()) | Err(Failure::Refused(_)) => in_vain = 0,
-                        Err(failure) if in_vain + 1 >= QUERIES_IN_VAIN => return failure,
-                        Err(_) => in_vain += 1,
-                    },
-                    Err(silent @ Failure::Silent(_)) => return silent,
-                    Err(_) => {}
+                if let Err(silent @ Failure::Silent(_)) = Box::pin(self.log_in()).await {
+                    return Error::Unreachable(silent.to_string());
                 }
             }
         };
         tokio::select! {
             outcome = step => outcome,
-            failure = hung => Err(Error::Unreachable(failure.to_string())),
+            failure = hung => Err(failure),
         }
     }
 
-    /// For an exporter. It returns only if this server answers nobody and another is ready to take its place, be it
-    /// behind the same pooler.
-    pub(crate) async fn watch(&self, forbearance: &mut Forbearance) -> Departure {
-        let (mut silences, mut in_vain) = (BTreeMap::new(), 0);
+    /// For an exporter. It returns only if this server answers nobody, and another is ready to take its place.
+    pub(crate) async fn watch(&self) -> Error {
+        let mut silences = BTreeMap::new();
         loop {
-            let age = self.activity.next_delay(self.period()).await;
-            let failure = match self.log_in().await {
-                Ok(mut connection) => match self.find_the_step(&connection).await {
-                    Ok(()) | Err(Failure::Refused(_)) => {
-                        in_vain = 0;
-                        let ending = end_the_frozen(&mut connection, &mut silences);
-                        // Without a session or the right to end another's, there is nothing to do but wait.
-                        tokio::time::timeout(NETWORK_TIMEOUT, ending).await.ok();
-                        continue;
-                    }
-                    Err(failure) => {
-                        in_vain += 1;
-                        // The earlier queries may have been about a step that has ended.
-                        if in_vain < forbearance.0 || age < self.period() * forbearance.0 {
-                            continue;
-                        }
-                        failure
-                    }
-                },
-                Err(silent @ Failure::Silent(_)) => silent,
-                Err(_) => continue,
-            };
-            let is_lost = matches!(failure, Failure::StepLost);
-            let successor = if is_lost { None } else { self.successor().await };
-            if is_lost || successor.is_some() {
-                if in_vain >= forbearance.0 {
-                    forbearance.0 = forbearance.0.saturating_mul(2);
+            self.activity.next_delay(self.period()).await;
+            match self.log_in().await {
+                Ok(mut connection) => {
+                    let ending = end_the_frozen(&mut connection, &mut silences);
+                    // Without a session or the right to end another's, there is nothing to do but wait.
+                    tokio::time::timeout(NETWORK_TIMEOUT, ending).await.ok();
                 }
-                return (Error::Unreachable(failure.to_string()), successor);
+                Err(silent @ Failure::Silent(_)) => {
+                    if self.database.find(Some(&self.host)).await.is_ok() {
+                        return Error::Unreachable(silent.to_string());
+                    }
+                }
+                Err(_) => {}
             }
         }
-    }
-
-    async fn successor(&self) -> Option<(Self, Connection)> {
-        let (other, connection) = self.database.connect_except(Some(&self.host)).await.ok()?;
-        let answer = other.find_the_step(&connection).await;
-        (!matches!(answer, Err(Failure::Silent(_)))).then_some((other, connection))
     }
 }
 
