@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -42,8 +43,8 @@ public final class Outbox implements AutoCloseable {
   /** Each envelope that is being signed takes a thread here, and another for its signer. */
   private static final int SIGNED_AT_ONCE = 32;
 
-  /** A signature that hangs leaves its thread here to envelopes under other keys. */
-  private final Pace pace = new Pace();
+  /** After so long a signature leaves its thread here to envelopes under other keys. */
+  private static final long SLOW_SIGNATURE_MS = 500;
 
   private final Executor signing = Bridge.atMost(SIGNED_AT_ONCE, "tallyrun-outbox-signing");
   private final Turns<List<PublicKey>> turns = new Turns<>(SIGNED_AT_ONCE, signing);
@@ -203,7 +204,10 @@ public final class Outbox implements AutoCloseable {
   private CompletableFuture<Envelope> signAndSave(Job job) {
     requireOpen();
     CompletableFuture<Envelope> signed = client.sign(job.entries, job.signers);
-    pace.await(signed);
+    signed
+        .handle((envelope, failure) -> null)
+        .completeOnTimeout(null, SLOW_SIGNATURE_MS, MILLISECONDS)
+        .join();
     // A late one is saved by the thread that brings it, or it would age behind those yet unsigned.
     return signed.thenApply(
         envelope -> {

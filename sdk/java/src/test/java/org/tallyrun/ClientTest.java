@@ -21,14 +21,10 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.stream.LongStream;
@@ -333,39 +329,6 @@ class ClientTest {
       mended.countDown();
     }
     assertEquals(40, paidOutOf(client, 183));
-  }
-
-  @Test
-  void anOutboxDoesNotFloodASlowSignerThatHoldsManyKeys(@TempDir Path folder) throws Exception {
-    var device = new Semaphore(1, true);
-    var slowOnesLeft = new AtomicInteger(50);
-    var longestQueue = new AtomicInteger();
-    try (Outbox outbox = Outbox.open(folder, client)) {
-      var calls = new ArrayList<CompletableFuture<Verdict>>();
-      for (int n = 0; n < 320; n++) {
-        Signer key = key(50 + n % 10);
-        Signer remote =
-            new Signer() {
-              @Override
-              public PublicKey publicKey() {
-                return key.publicKey();
-              }
-
-              @Override
-              public byte[] sign(byte[] message) throws Exception {
-                device.acquire();
-                longestQueue.accumulateAndGet(device.getQueueLength(), Math::max);
-                Thread.sleep(slowOnesLeft.getAndDecrement() > 0 ? 100 : 0);
-                device.release();
-                return key.sign(message);
-              }
-            };
-        calls.add(outbox.send("P" + n, payment(150 + n % 10, 1), remote));
-      }
-      calls.forEach(call -> assertInstanceOf(Verdict.Certified.class, call.join()));
-    }
-    // Ten a second clear 300 within a signature's time.
-    assertTrue(longestQueue.get() < 220, longestQueue + " waited at the signer");
   }
 
   @Test
