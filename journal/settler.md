@@ -51,6 +51,27 @@ Two things went wrong with them. They can keep cash for half a share, so a pass 
 
 **Left:** if the house has no cash at all, 0.9% to 1.3% of the large day's value stays locked even with exactly the net needs. It would take a set of some 4,000 legs.
 
+## An attempt that was undone
+
+754d3967 held a gain until its member's nets [without a price](bugs/le30-loss-without-a-price.md) and debts [in other currencies](bugs/le31-loss-in-another-currency.md) had ended. It also served proceeds by rank, for
+[LE20](bugs/le20-many-sales-use-up-the-wakings.md) and [LE21](bugs/le21-proceeds-in-another-envelope.md). It passed 2,000 seeds and the large day. Then a tester ran thin markets on validators:
+
+| What stayed due | Before | With it |
+|---|---|---|
+| 40 funded members, each with one bare loss | Nothing | All 1,640 nets |
+| A funded random day in two currencies: 40 members, 900 trades | Nothing | 48% of the value. A longer run came free after 55 s |
+| 4 members, 2,500 trades | Nothing | 65% |
+| 60 members, 1,500 trades | Nothing | 35%, still after 164 s |
+| 300 trades, and one of 40 members delivers nothing | 2.8% | 39.7% |
+| A funded loss, whose member sells itself a share that it lacks, for a cent | The loss is collected | The loss, while that member's fair sale is paid |
+
+The rule binds the house too. A member's sales wait for its loss, which is the house's gain, and so waits for that member's purchases. Those need other members' sales, so the market becomes one knot of over 950 legs.
+An honest member's gain also waited for a third member's fail of one share, and two offsetting trades beside a held gain never settled. A defaulter whom the house had frozen was paid all the same.
+
+That is worse than the four bugs, so only [the sharing of work by member](bugs/le35-pairs-use-up-the-work.md) was kept.
+The tester's idea is to **hold a gain only for a net that the gainer itself fails.** A patched build cleared the knots, the cent and the third member's fail. But a member can then feign funds, with an incoming obligation that never pays.
+Any next rule must pass `a_funded_day_of_thin_securities_in_two_currencies_settles_in_full`.
+
 ## How fast
 
 A leg is 256 units of work, so a million are 256 MB. Blocks of 8 MiB, at 5.4 a second between continents, would take 5.7 s. If half of each is left to others, that is 11 s. Before that come the 123 blocks in which they fall due, or 23 s.

@@ -296,7 +296,7 @@ The letters of these ids name the part that was being tested.
 | [CL35](cl35-verify-refuses-a-drafts-receipt.md) | `verify` refuses the first signer's true receipt of a co-signed draft | fixed |
 | [CL36](cl36-http1-dials-without-a-bound.md) | Over HTTP/1.1 a client opens connections without a bound | fixed |
 | [CL37](cl37-a-thread-for-each-blocking-callback.md) | Java's `Outbox` takes a thread for each callback that blocks | fixed |
-| [CL50](cl50-keys-on-one-slow-signer.md) | a Java outbox floods one signer that holds many keys | fixed |
+| [CL50](cl50-keys-on-one-slow-signer.md) | a Java outbox floods one signer that holds many keys | open |
 | [CL51](cl51-endless-fails.md) | a liar could feed `Client::fails` endless pages | fixed |
 | [CL52](cl52-no-proxy-with-a-port.md) | `NO_PROXY=host:port` was not matched | fixed |
 | [CN1](cn1-what-remains-shown-as-settled.md) | A block showed what remained as settled | fixed |
@@ -353,9 +353,10 @@ The letters of these ids name the part that was being tested.
 | [EX35](ex35-once-never-ends.md) | `--once` beside a running exporter does not end over a slow line | fixed |
 | [EX36](ex36-password-file-passed-over.md) | A password file that serves `psql` is passed over | fixed |
 | [EX37](ex37-three-needless-refusals.md) | Three needless refusals at the start | fixed |
-| [EX38](ex38-self-signed-certificate.md) | The export refuses certificates that `psql` takes | fixed |
+| [EX38](ex38-self-signed-certificate.md) | The export refuses certificates that `psql` takes | open |
 | [EX50](ex50-migration-never-gets-its-locks.md) | short readers can starve the export's migration | fixed |
-| [EX51](ex51-hung-server-behind-a-pooler.md) | the export did not notice a server that hung behind a pooler | fixed |
+| [EX51](ex51-hung-server-behind-a-pooler.md) | the export did not notice a server that hung behind a pooler | open |
+| [EX52](ex52-any-named-authority-is-trusted.md) | the export trusts named authorities that `psql` refuses | open |
 | [FE1](fe1-small-mtu.md) | On a path whose packets are too small, a validator sticks and says `no quorum` | fixed |
 | [FE2](fe2-expiring-certificate.md) | Health stays good when the API's certificate has expired, and a reload takes such a one | fixed |
 | [FE3](fe3-ipv6-only.md) | The configs of a ceremony with IPv6 addresses alone do not start | fixed |
@@ -437,10 +438,10 @@ The letters of these ids name the part that was being tested.
 | [LE17](le17-proceeds-go-to-a-later-trade.md) | a sale's proceeds went to a later, smaller purchase | fixed |
 | [LE18](le18-anothers-fail-costs-a-rank.md) | another's fail cost a trade its rank | fixed |
 | [LE19](le19-proceeds-beside-a-fail.md) | beside an older fail, a sale's proceeds went to a later purchase again | fixed |
-| [LE20](le20-many-sales-use-up-the-wakings.md) | many sales use up the settler's wakings | fixed |
-| [LE21](le21-proceeds-in-another-envelope.md) | proceeds in another envelope go to a later trade | fixed |
-| [LE30](le30-loss-without-a-price.md) | a member collected a gain, and failed a loss that had no price | fixed |
-| [LE31](le31-loss-in-another-currency.md) | a member collected a gain, and failed a loss in another currency | fixed |
+| [LE20](le20-many-sales-use-up-the-wakings.md) | many sales use up the settler's wakings | open |
+| [LE21](le21-proceeds-in-another-envelope.md) | proceeds in another envelope go to a later trade | open |
+| [LE30](le30-loss-without-a-price.md) | a member collected a gain, and failed a loss that had no price | open |
+| [LE31](le31-loss-in-another-currency.md) | a member collected a gain, and failed a loss in another currency | open |
 | [LE32](le32-gain-that-looks-like-a-trade.md) | without a price, a gain can pass for an ordinary trade | open |
 | [LE33](le33-falsified-price.md) | half of a security's counterparties can make a loss look fair | open |
 | [LE34](le34-a-command-stopped-honest-trades.md) | `waive --stop` gave up a net's honest trades without asking | fixed |

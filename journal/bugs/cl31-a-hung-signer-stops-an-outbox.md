@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** Since the fix of CL8, each signature held one of 32 threads, which all keys shared.
 
-**Fix.** Each list of keys has 32 signatures under way at most, and its others wait without a thread. A signature gives up its shared thread after 500 ms, unless [its signer only has a queue](cl50-keys-on-one-slow-signer.md). A pool for each key would have brought CL8 back for a burst under many keys.
+**Fix.** Each list of keys has 32 signatures under way at most, and its others wait without a thread. A signature gives up its shared thread after 500 ms. A pool for each key would have brought CL8 back for a burst under many keys.
 
 **Test.** `aSignerThatHangsHoldsUpNoOtherKeyOfAnOutbox`.
 

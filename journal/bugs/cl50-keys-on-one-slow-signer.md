@@ -1,6 +1,6 @@
 # CL50: a Java outbox floods one signer that holds many keys
 
-State: fixed
+State: open
 
 **Who found it.** The tester of the later fixes of files, clients and the export.
 
@@ -8,9 +8,8 @@ State: fixed
 
 **Cause.** Since CL31's fix a signature gives up its turn after 500 ms, and only each list of keys has a bound.
 
-**Fix.** A signature gives up its turn only if no slow one has arrived for two seconds (`Pace.java`). A signer with a queue keeps delivering, and one that hangs does not.
-A bound for each `Signer` object would not do, since a program may make one for each payment. A fixed bound for all would bring CL31 back.
+**Attempt, undone.** In 4450c218 a signature gave up its turn only if no slow one had arrived for two seconds: a signer with a queue keeps delivering, and one that hangs does not. All 450 were paid.
+But all keys shared that clock, so a healthy signer of 300 ms kept a hung one in its turns. Its 200 payments took 29.7 s instead of 2.9, which is CL31 again.
+A bound for each `Signer` object would not do either, since a program may make one for each payment. Nor would a fixed bound for all.
 
-**Test.** `anOutboxDoesNotFloodASlowSignerThatHoldsManyKeys`, in which 273 of 320 waited at the signer before. In the finder's script all 450 were paid.
-
-**Cost.** Other keys wait their turn behind such a burst. Some 64 signatures can be under way, so a signer should make three a second.
+**Test.** [`cl50_keys_on_one_slow_signer.py`](../../tests/known-bugs/cl50_keys_on_one_slow_signer.py), which is expected to fail.

@@ -1,6 +1,6 @@
 # EX38: The export refuses certificates that `psql` takes
 
-State: fixed
+State: open
 
 **Found by** the tester of the export's fixes.
 
@@ -8,7 +8,8 @@ State: fixed
 
 **Cause.** rustls checks certificates by the rules of the web, which OpenSSL does not.
 
-**Fix.** With an authority's file, `verifier.rs` itself checks a certificate that is in that file or of version 1: dates, purposes, signatures, and that each issuer is an authority. All others still go to rustls.
-A certificate without alternative names goes by its common name, as in PostgreSQL's manual. Neither that nor version 1 is taken beside an authority with constraints on names, which are not checked here.
+**What a fix needs.** A verifier of our own, with its checks of names, dates and signatures.
 
-**Test.** `tests/test_export_certificates.py` compares it with `psql` on five good and eight bad cases, under TLS 1.2 and 1.3.
+**Attempt, undone.** 5069fdc2 had one, for certificates that are in the authority's file or of version 1. It agreed with `psql` on our 13 cases. Of a tester's 26 servers it took 12 that `psql` refuses, where rustls takes three, which are [EX52](ex52-any-named-authority-is-trusted.md). A needless refusal is the lesser fault.
+
+**Test.** `test_a_self_signed_certificate_may_be_its_own_authority` in `tests/test_export_connections.py`. It is expected to fail.

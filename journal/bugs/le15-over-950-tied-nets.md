@@ -9,7 +9,7 @@ State: open
 **Cause.** That loss is the house's cover, so its set must pay all that the house owes the member, and a set has at most 950 legs.
 
 **Why no settler can close it.** Take the first set that settles. Without the loss it pays gains, and raises the member's debt. With the loss, which has no parts, it has room for 999 gains at most, and leaves the house in debt for the rest.
-The settler promises to do neither. The same holds for over 1,000 nets whose values cannot be compared, as in [LE31](le31-loss-in-another-currency.md).
+The settler promises to do neither.
 
 | Option, by reasoning | |
 |---|---|

@@ -1,6 +1,6 @@
 # LE20: many sales use up the settler's wakings
 
-State: fixed
+State: open
 
 **Who found it.** The tester of the later fixes of the validator and the settler.
 
@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** Each gain wakes every trade that has lacked those funds, so the bound of LE18's fix is spent quadratically.
 
-**Fix.** A trade waits at the funds that it plainly lacks, with the least amount that lets it grow. A gain wakes only the first trade that it can help, which `queues.rs` finds in a tree, and the next only if funds remain.
-Waking in order until the funds are gone would not do: one odd cent, or purchases whose seller fails, would again cost a try of each for every sale.
+**Attempt, undone.** In 754d3967 a trade waited at the funds that it plainly lacked, and a gain woke only the first trade that it could help, found in a tree. That served 3,000 purchases rightly.
+No fault was found in it, but it shared its code with [rules that did harm](../settler.md#an-attempt-that-was-undone), and went with them. It is worth trying alone.
 
-**Test.** `the_proceeds_of_many_sales_go_to_as_many_late_purchases`, with up to 3,000. The finder's script passed too.
+**Test.** [`le20_many_sales_use_up_the_wakings.py`](../../tests/known-bugs/le20_many_sales_use_up_the_wakings.py), and `the_proceeds_of_many_sales_go_to_as_many_late_purchases`. Both are expected to fail.

@@ -1,6 +1,6 @@
 # LE21: proceeds in another envelope go to a later trade
 
-State: fixed
+State: open
 
 **Who found it.** The tester of the later fixes of the validator and the settler.
 
@@ -8,8 +8,7 @@ State: fixed
 
 **Cause.** `take_first_served` keeps the legs that pay from scarce funds, but not the sale that feeds them.
 
-**Fix.** It now keeps the trades and nets that feed them too, and holds each leg to the part that its rank gives it. Trades that get nothing of such proceeds sit the pass out, unless they are in a ring: a later round would find the cash before the earlier trade's next turn.
+**Attempt, undone.** In 754d3967 it kept the feeding legs too, held each leg to the part that its rank gave it, and had outranked trades sit the pass out. None of 400 dealers was served wrongly, where 124 had been.
+But it counted a gain that was held back as proceeds, so two offsetting trades beside one [never settled](../settler.md#an-attempt-that-was-undone). The next attempt must count only what will be sent.
 
-**Test.** `proceeds_go_to_the_earlier_purchase_across_envelopes`, in which 124 of 400 dealers were served wrongly before. The finder's script passed too.
-
-**Cost.** A purchase whose sale is in another envelope takes one more pass. Proceeds that only a set of several legs brings in are not foreseen, and go by rank within that set.
+**Test.** [`le21_proceeds_in_another_envelope.py`](../../tests/known-bugs/le21_proceeds_in_another_envelope.py), and `proceeds_go_to_the_earlier_purchase_across_envelopes`. Both are expected to fail.

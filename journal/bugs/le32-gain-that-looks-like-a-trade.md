@@ -8,7 +8,7 @@ State: open
 
 **Cause.** Nothing on the ledger says what either share is worth.
 
-**Attempt.** We let each sale without a price wait as [a gain does](le30-loss-without-a-price.md), and took the prices away from the large day's fair nets. With exactly the net needs, **none of its 140,003 nets settled** in 60 passes of the planner. Without any waiting, all did.
+**Attempt.** We let each sale without a price wait as [a gain did in another attempt](le30-loss-without-a-price.md), and took the prices away from the large day's fair nets. With exactly the net needs, **none of its 140,003 nets settled** in 60 passes of the planner. Without any waiting, all did.
 
 **Why no settler can close it.** If the shares are worth 40,000 and 80,000, the same bytes are an honest member's funded sale beside its fail. So the rule would have to hold back every such sale and purchase, and two members' nets would all end in one set or not at all.
 Over 950 of them could then never settle, even with all funds there, and none could settle in parts. It takes prices from somebody who is trusted.

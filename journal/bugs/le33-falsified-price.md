@@ -8,7 +8,7 @@ State: open
 
 **Cause.** The price is their median.
 
-**Attempt.** We trusted no price to call a net fair, so that a gain [waits for every exchange](le30-loss-without-a-price.md) of its member. The planner ran 60 passes over the large day, once each:
+**Attempt.** We trusted no price to call a net fair, so that a gain [waited for every exchange](le30-loss-without-a-price.md) of its member. The planner ran 60 passes over the large day, once each:
 
 | Settled | Exactly the net needs | Scarce funds |
 |---|---|---|

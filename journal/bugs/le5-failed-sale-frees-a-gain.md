@@ -12,4 +12,4 @@ State: fixed
 
 **Test.** `a_sale_that_fails_frees_no_gain_and_holds_back_no_loss` in `crates/settler`.
 
-**Cost.** The same mistake had held a member's bare gain back beside its unfunded *purchase* without a price, which was never promised. This fix let that gain be paid. It is the second case above with the parts exchanged, and the settler does not know which member is the house. [LE30](le30-loss-without-a-price.md) holds it back again.
+**Cost.** The same mistake had held a member's bare gain back beside its unfunded *purchase* without a price, which was never promised. That gain is now paid. It is the second case above with the parts exchanged, and the settler does not know which member is the house. [LE30](le30-loss-without-a-price.md) has it.

@@ -2,8 +2,8 @@
 
 State: open
 
-**Found by** the design of the settler. The entry held five faults. A loss [without a price](le30-loss-without-a-price.md) and one [in another currency](le31-loss-in-another-currency.md) are fixed.
-[LE32](le32-gain-that-looks-like-a-trade.md) and [LE33](le33-falsified-price.md) are open, and so is this one.
+**Found by** the design of the settler. The entry held five faults. A loss [without a price](le30-loss-without-a-price.md) and one [in another currency](le31-loss-in-another-currency.md) have their own pages, as do
+[LE32](le32-gain-that-looks-like-a-trade.md) and [LE33](le33-falsified-price.md). All five are open.
 
 **How it shows.** A member is paid a bare gain of 1,000.00, and leaves a bare loss of 2,000.00 unfunded that falls due later, be it only while the plan is on its way.
 
