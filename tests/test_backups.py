@@ -140,9 +140,9 @@ def test_a_survivor_that_has_met_a_second_chain_goes_on_with_its_own_once_that_i
     network.kill(0)
     network.start(survivor)
     home = network.folder / "validator-3"
-    check = [TALLYRUN, "audit", "--backup", "--config", home / "config.toml"]
+    check = [TALLYRUN, "audit", "--backup", home / "data", "--config", home / "config.toml"]
     # It stores the other chain's QC, or sees the fork if that chain is the longer one by now.
-    eventually(lambda: any(home.glob("data/FORKED-rival-*")) or subprocess.call(check) != 0)
+    eventually(lambda: any(home.glob("data/FORKED-rival-*")) or subprocess.call(check) == 1)
 
     for validator in 1, 2, survivor:
         network.kill(validator)
