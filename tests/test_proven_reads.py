@@ -129,7 +129,8 @@ UNPROVEN = {
     "java": "builder sign prove pendingOf pendingFor sidesOf sidesFor obligations "
     "minHeight memory close",
     "command_line": "devnet instructions parties mandates motions governors status pass "
-    "obligations entitlements iso keys genesis config init confirm node completions help",
+    "obligations entitlements iso keys genesis config init confirm node completions help "
+    "choose-chain",
 }
 
 
