@@ -27,11 +27,18 @@ This page has how far each got, what the fixes cost, and the leads that nobody h
 | The second fixes of clients | CL30 to CL37 | About 19,300 payments amid faults, 636 forks, and 14 kills of an outbox |
 | The later fixes of files, clients and the export | FI70 to FI73, CL50, EX50 | A random day with 111 kills, and an export through two failovers |
 | The later fixes of the validator and the settler | CO20 to CO22, LE20, LE21 | Three forks, and 27 rounds of damaged snapshots |
+| The clients' record, with changes of validators and pruning | OP20, ST50, RE20 to RE22 | 2.27 million transactions in 17 runs with 215 faults: no loss, and no false certified answer |
+| Lying validators and observers, a third time | LI20, and OP20 with observers | 3,834 receipts amid 62 faults. False chunks and false history were not exercised |
+| The container, the manifest, upgrades and clocks | OP20 to OP22, ST40 | 39 losses of two or three disks, 40 false jumps, and 138 steps between releases |
+| The rule for lost journals | FI81 to FI94, CN32 | 1,449 trades that matched once, through 558 kills and 130 lost or old journals |
+| The last fixes of the settler, the export and Java | Regressions for which the fixes of LE20, LE21, LE30, LE31, EX38, EX51 and CL50 were undone, and EX52 | Twelve stops with a recovery key, and five migrations beside readers |
+| The last fixes of the validator | A dropped payment and a false `FORKED`, for which [RE15's fix](bugs/re15-restart-in-a-long-stall.md) and [a part of CO20's](bugs/co20-runbook-discards-the-chosen-chain.md) were undone | |
 
 The readers judged some changed tests to be weaker. Two tests of clocks wait longer for a true correction, as the new rule does.
-The old network fakes its files' times of birth, and so does not test the rule that reads them.
+EX50's test allows deadlocks among readers, which its script did not. FI70's no longer checks delivery, and FI73's lacks the case with a `CmonId`.
+The outside check does not record a refusal after which a member calls again, and `healing_ms` leaves out faults across machines.
 
-Nobody else has yet tried the fixes of OP11 to OP14, CL12 to CL15, FI40 and CN12, or those of CO21, CL30, CL32 to CL36, FI56 and CN30. Nearly each tester of fixes found a bug that one had brought.
+Nobody else has yet tried the fixes of OP22, CL12 to CL15, FI40 and CN12, or those of CO21, CL30, CL32 to CL36, FI56 and CN30. Nearly each tester of fixes found a bug that one had brought.
 
 ## What the fixes cost
 
@@ -67,4 +74,10 @@ All come from reading, or were seen once.
 | | Mended: a restart could delete a spare snapshot ([ST41](bugs/st41-restart-deletes-a-spare.md)), and computing results again never fell back from a damaged one ([ST42](bugs/st42-no-fallback-from-a-damaged-snapshot.md)) |
 | Clients | `NO_PROXY=host:port` was not matched: [CL52](bugs/cl52-no-proxy-with-a-port.md). After `set-clock`, a client that signs before its first read gets `Expired` |
 | | A liar could feed `Client::fails` endless pages: [CL51](bugs/cl51-endless-fails.md) |
+| | A liar's empty page counts towards the furthest honest one, so f+1 may be slow to agree on a long and busy list (`tally.rs`) |
+| | A follower checks an envelope's id but not its signatures, so a liar may hand it spoilt ones (`page.rs`) |
+| | `sign` does not check a draft's stop for other trades in the net |
+| Operators | The runbook's `AHEAD=` takes the first row of `status`, and was once 2,975 s too small beside a validator that had just been wiped |
+| | On Kubernetes a lost volume takes `balances.csv` with it, and the pod `tallyrun-files` does not mount the volume of proofs |
+| Settler | On a full core it once stood still for 7 s, and left 23 funded trades. That seed was clean twice on four cores |
 | Lab | On real processes, `withholder` and `concealer` still serve history |

@@ -19,7 +19,7 @@ State: fixed
 | Go back to the QC of the last committed block (on paper) | By rule 7 a result can be certified above that block |
 | Store no QC before its block (on paper) | A starting validator's timeouts name it |
 | Give up a QC whose block never comes (on paper) | The block may have committed on disks that are only cut off |
-| Also take a QC of a later view, on a block that is no higher, for a fork | Built, and undone. Its second reader showed that the proof covers only a block that committed directly. One that committed as an ancestor can have a sibling with a later QC, and one liar could then have stopped an honest validator |
+| Also take a QC of a later view, on a block that is no higher, for a fork | Built, and undone. Its second reader showed that the proof covers only a block that committed directly. One that committed as an ancestor can have a sibling with a later QC, and with that one liar stopped an honest validator for good, in 3 of 3 runs |
 | **An operator's word** | Chosen |
 
 **Tests.** `test_a_survivor_that_has_met_a_second_chain_goes_on_with_its_own_once_that_is_chosen`.
