@@ -86,6 +86,8 @@ class Day:
         """The instructions that came last, if one run is known to have seen them all first."""
         self.unrivalled = set()
         """Those with a `CmonId`, if all that have come since without a link have one too."""
+        self.unseen_stops = set()
+        """The `TxId`s that were stopped by hand, and have had no request since."""
         self.counts = collections.Counter()
 
     def require(self, number, holds, *details):
@@ -180,6 +182,8 @@ class Day:
                 mark = t.Stopped() if own[obligation] == t.Mark.NONE else t.Unmarked()
                 self.desk.send([t.Waive(self.seller.member, obligation, mark)], self.seller.member)
                 self.story.append(f"{reference} gets {mark}")
+                if own[obligation] == t.Mark.NONE:
+                    self.unseen_stops.add(reference)
                 if self.chance.random() < 0.5:
                     self.cancel(self.trade_of(reference), reference)
 
@@ -341,14 +345,18 @@ class Day:
 
     def check_trades(self, were_live, options):
         pending, own = self.live_terms()
-        live = {*pending, *own}
+        live, unseen_stops = {*pending, *own}, set(self.unseen_stops)
         for trade in self.trades:
             sides = live & {it.reference for it in trade.messages}
             self.require(1, len(sides) <= 1, sides)
             for it in trade.messages:
                 if it.files and not it.cash and not it.is_seen and it.reference in were_live:
                     is_unmarked = own.get(it.reference) == t.Mark.NONE
-                    self.require(5, it.reference not in pending and not is_unmarked, it)
+                    # An old journal would show the same for a request that was withdrawn.
+                    is_refused = set(it.reported.values()) == {"refused"}
+                    is_doubted = it.reference in unseen_stops and is_refused
+                    self.require(5, it.reference not in pending and is_unmarked == is_doubted, it)
+                    self.unseen_stops.discard(it.reference)
             newest = trade.messages[-1]
             is_new = not (newest.is_seen or self.was_killed)
             is_beyond_doubt = newest in self.newcomers or newest in self.unrivalled

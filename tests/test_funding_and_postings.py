@@ -91,6 +91,28 @@ def test_trades_that_match_during_every_reading_feign_no_need(desk, lack):
     assert not answer["exact"]
 
 
+def test_a_net_that_is_marked_and_booked_into_during_a_reading_feigns_no_need(desk):
+    (ours, theirs), date = offices(desk, 30, 31), in_seconds(3_000)
+    sale = t.Book(ours.account, theirs.account, 5, 100, t.CASH, 100, date)
+    desk.send([sale], VENUE)
+    desk.fund({(ours.account, 5): 100})
+    mark = f"waive {sale.net.hex()} --member {theirs.member}"
+    desk.run(f"{mark} --stop")
+    heights = []
+
+    def buy_back():
+        if not heights:
+            desk.run(f"{mark} --withdraw")
+            desk.send([t.Book(theirs.account, ours.account, 5, 60, t.CASH, 60, date)], VENUE)
+            heights.append(desk.send([t.Transfer(ours.account, 0, 5, 60)], ours.member)[0].height)
+        return heights[0]
+
+    with overtaken(desk, f"/v1/accounts/{ours.account}?", buy_back) as network:
+        answer = desk.json(f"obligations {ours.member} --funding --until {date} {network}")
+    assert {it["needs"] for it in answer["funding"]} == {"0"}
+    assert not answer["exact"]
+
+
 def test_a_statement_names_the_cash_of_a_currency_without_a_code(desk):
     seller, buyer = offices(desk, 5, 6)
     desk.run(f"upkeep create-asset USDC --issuer {ISSUER} --decimals 2")

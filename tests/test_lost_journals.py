@@ -1,11 +1,18 @@
 """A folder whose journal is lost, or is an old copy, signs nothing for a trade that is in doubt."""
 
+import datetime
+
 import pytest
 
 import tallyrun as t
 from devnet import eventually
 from folders import freeze, marks, match, pending, sell
+from iso import APPLE, NEXT_WEEK, TODAY
+from known_issue import KnownIssue
 from test_folder_corrections import Sale, desk, pair  # noqa: F401
+
+DAY_MS = 86_400_000
+MIDNIGHT = (datetime.date.fromisoformat(TODAY) - datetime.date(1970, 1, 1)).days * DAY_MS
 
 
 class Folder:
@@ -140,3 +147,122 @@ def test_an_old_journal_does_not_repeat_a_withdrawn_request(pair):  # noqa: F811
         assert "has been withdrawn" in folder.refusals(options)
     folder.seller.cancel("A", "DELI", file="second")
     assert folder.seller.send(status=3)["second"] == "pending"
+
+
+@pytest.mark.parametrize(
+    "before",
+    [
+        "ask withdraw",
+        "stop",
+        "",
+        pytest.param("ask", marks=pytest.mark.xfail(strict=True, raises=KnownIssue, reason="FI96")),
+    ],
+)
+def test_nor_does_it_repeat_a_later_request(pair, before):  # noqa: F811
+    folder, sale = Folder(pair, False), Sale(*pair)
+    for step in before.split():
+        sale.do(step)
+    if not before:
+        folder.seller.cancel("A", "RECE")
+        folder.seller.send(status=3)
+        folder.archive("cancel-A")
+    folder.copy = folder.journal.read_bytes()
+    folder.seller.cancel("A", "DELI", file="request")
+    folder.seller.send()
+    sale.do("withdraw")
+    sale.do("grant")
+    folder.forget()
+    results = folder.seller.send(status=0 if before == "ask" else 3)
+    if results["request"] == "done":
+        raise KnownIssue("a withdrawn request has ended the trade")
+    assert results == {**results, "A": "due", "request": "refused"}
+
+
+def test_another_amount_is_a_repeat_only_within_the_tolerance(folder):
+    folder.sell("A", common_id="X")
+    folder.seller.send()
+    for cash, result in (9_000, "refused"), (91, "duplicate_instruction"):
+        folder.forget()
+        folder.sell("A", cash=cash, common_id="X")
+        assert folder.seller.send("--tolerance USD=1", 3) == {"A": result}
+
+
+def test_a_foreign_side_does_not_use_up_its_counterpartys_number(folder):
+    seller, buyer = folder.pair
+    folder.sell("S")
+    seller.send()
+    folder.forget()
+    seller.send(status=3)
+    buyer.inbox = seller.inbox
+    buyer.instruct("P", "RECE", seller, 10, 90, day=NEXT_WEEK)
+    assert seller.send(status=3)["P"] == "matched"
+
+
+def move_the_trade_date(office, file, days):
+    path, element = office.inbox / f"{file}.xml", ">{}</Dt></Dt></TradDt>"
+    day = datetime.date.fromisoformat(TODAY) + datetime.timedelta(days)
+    path.write_text(path.read_text().replace(element.format(TODAY), element.format(day)))
+
+
+def test_no_instruction_goes_before_the_eve_of_its_trade_date(pair):  # noqa: F811
+    seller, _ = pair
+    for reference, days in ("near", 1), ("far", 3):
+        sell(*pair, reference)
+        move_the_trade_date(seller, reference, days)
+    assert seller.send(status=3) == {"near": "pending", "far": "refused"}
+
+
+def test_a_live_txid_is_not_sent_again_with_another_trade_date(folder):
+    folder.sell("A")
+    move_the_trade_date(folder.seller, "A", -1)
+    folder.seller.send()
+    folder.forget()
+    folder.sell("A")
+    assert 'such as "A"' in folder.refusals()
+    assert folder.seller.send("--again --uncorrected") == {"A": "pending"}
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="FI81")
+def test_nor_is_one_that_has_settled(pair):  # noqa: F811
+    folder = Folder(pair, False)
+    Sale(*pair).do("settle")
+    folder.forget()
+    move_the_trade_date(folder.seller, "A", -1)
+    if folder.seller.send() == {"A": "pending"}:
+        raise KnownIssue("the TxId is accepted twice")
+
+
+def test_an_amendment_by_hand_holds_up_no_file(pair):  # noqa: F811
+    seller, buyer = pair
+    for revision in 0, 1:
+        seller.desk.run(
+            f"instruct deliver {5 + revision} {APPLE} --cash 9 --settle-on {NEXT_WEEK}"
+            f" --account {seller.account} --counterparty {buyer.member}"
+            f" --trade X@{MIDNIGHT + 7 * DAY_MS} --revision {revision}"
+        )
+    sell(*pair, "N")
+    assert seller.send() == {"N": "pending"}
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="FI83")
+def test_nor_does_a_side_with_the_validity_of_a_message(pair):  # noqa: F811
+    seller, buyer = pair
+    date = MIDNIGHT + 7 * DAY_MS
+    terms = 5, 1, 0, f"X@{date}", date + 28 * DAY_MS
+    side = t.Instruction(seller.member, t.Side.DELIVER, seller.account, buyer.member, *terms)
+    seller.desk.send([side.dated(date)], seller.member)
+    sell(*pair, "N")
+    if "that this journal lacks" in seller.desk.complaint(seller.sending, 3):
+        raise KnownIssue("an unrelated file is refused")
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="FI95")
+def test_a_rejected_file_is_not_sent_because_the_journal_is_lost(pair):  # noqa: F811
+    folder = Folder(pair, False)
+    freeze(folder.seller)
+    folder.sell("A")
+    folder.seller.send(status=3)
+    freeze(folder.seller, False)
+    folder.forget()
+    if folder.seller.send() == {"A": "pending"}:
+        raise KnownIssue("a file that was advised as rejected is live")

@@ -3,11 +3,14 @@
 import contextlib
 import shutil
 import subprocess
+from pathlib import Path
 
 import pytest
 
 import tallyrun as t
 from desk import open_desk
+from iso import NEXT_WEEK
+from known_issue import KnownIssue
 from test_old_journals import old_release  # noqa: F401
 
 
@@ -92,3 +95,25 @@ def test_a_file_that_is_moved_with_its_journal_before_it_has_signed_is_no_copy(d
     desk.run(f"submit {moved}/day.csv --status", [6])
     desk.run(f"submit {moved}/day.csv")
     assert payroll.paid() == 6_00
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="FI90")
+def test_a_new_file_does_not_read_all_of_the_journals_beside_it(desk, payroll):
+    def bytes_read():
+        """By this process, and by its children that have ended."""
+        return int(Path("/proc/self/io").read_text().split()[1])
+
+    header = "kind,member,account,counterparty,trade,valid_until,asset,quantity,cash,settle_on\n"
+    rows = (
+        f"deliver,2,{payroll.payee},3,K{it}@{desk.date},{desk.date},S101,1,1,{NEXT_WEEK}\n"
+        for it in range(10_000)
+    )
+    (payroll.folder / "trades.csv").write_text(header + "".join(rows))
+    desk.run(f"submit {payroll.folder}/trades.csv", [0, 3])
+    journal = payroll.folder / "trades.csv.journal"
+    for nth in range(9):
+        (payroll.folder / f"{nth}.csv.journal").hardlink_to(journal)
+    before = bytes_read()
+    desk.run(payroll.write("day.csv"))
+    if bytes_read() - before >= 10 * journal.stat().st_size:
+        raise KnownIssue("each journal was read to its end")

@@ -49,8 +49,10 @@ pub fn valid_until(trade_date: Timestamp, settle_at: Timestamp) -> Timestamp {
 /// Whether its id has the date, and it has the validity, that a message would give it. An amendment may last longer.
 pub fn may_be_of_a_message(DatedInstruction { instruction, dated }: &DatedInstruction) -> bool {
     day(&instruction.trade).is_some_and(|day| {
+        let least = valid_until(day, dated.settle_at);
         day.0 % Timestamp::DAY_MS == 0
-            && (dated.revision > 0 || instruction.valid_until == valid_until(day, dated.settle_at))
+            && (instruction.valid_until == least
+                || dated.revision > 0 && instruction.valid_until > least)
     })
 }
 

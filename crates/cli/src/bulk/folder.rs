@@ -163,8 +163,15 @@ async fn take_and_send(
     let survey =
         &Survey::take((&due, &requests), arrivals, &history, &journal.foreign, session).await?;
     let are_uncorrected = args.uncorrected;
-    let instructor =
-        Instructor { run, session, vocabulary, survey, amounts_to_take, are_uncorrected };
+    let instructor = Instructor {
+        run,
+        session,
+        vocabulary,
+        survey,
+        amounts_to_take,
+        tolerances,
+        are_uncorrected,
+    };
     let instructions = async |if_blocked, arrivals: &[Arrival], journal: &Journal| {
         let due = undecided(run, &places, &terms, arrivals);
         if due.is_empty() {

@@ -37,8 +37,10 @@ struct Reading {
     is_exact: bool,
 }
 
-/// An obligation as it was next seen after the first list, before anything more had settled.
-struct Later {
+/// Two sights of an obligation, between which it may have grown, and nothing of it has settled.
+struct Gap {
+    since: Height,
+    before: Option<Obligation>,
     owed: Obligation,
     /// Unless it is from the second list.
     noticed_at: Option<Height>,
@@ -46,6 +48,14 @@ struct Later {
 
 /// What remained of one obligation, from each of these heights on.
 type States = BTreeMap<Height, Option<Obligation>>;
+
+impl Gap {
+    fn after(states: Option<&States>, owed: Obligation, noticed_at: Option<Height>) -> Self {
+        let last = states.and_then(States::last_key_value);
+        let (&since, &before) = last.unwrap_or((&Height(0), &None));
+        Self { since, before, owed, noticed_at }
+    }
+}
 
 /// For each account, what it owed at the height of its balances.
 fn sum<'a>(
@@ -72,17 +82,18 @@ fn sum<'a>(
 /// Adds what trades would bring that may have matched before an account was read. Returns whether there are none.
 fn add_possible_cover(
     sums: &mut BTreeMap<(AccountId, AssetId), Sums>,
-    (first, later): (Option<&Obligation>, &Later),
+    gap: &Gap,
     heights: &HashMap<AccountId, Height>,
 ) -> bool {
     let mut growth = BTreeMap::<_, i128>::new();
-    for (owed, sign) in first.map(|owed| (owed, -1)).into_iter().chain([(&later.owed, 1)]) {
+    for (owed, sign) in gap.before.map(|owed| (owed, -1)).into_iter().chain([(gap.owed, 1)]) {
         for (side, asset, gain) in owed.gains(owed.remaining()) {
             let sum = growth.entry((side.account, asset)).or_default();
             *sum = sum.saturating_add(gain.saturating_mul(sign));
         }
     }
-    let is_unsure = |read: &Height| later.noticed_at.is_none_or(|noticed| noticed > *read);
+    let is_unsure =
+        |read: &Height| gap.since <= *read && gap.noticed_at.is_none_or(|noticed| noticed > *read);
     growth.retain(|(account, _), gain| *gain != 0 && heights.get(account).is_some_and(is_unsure));
     for (&position, gain) in growth.iter().filter(|&(_, &gain)| gain > 0) {
         let Sums { gets, .. } = sums.entry(position).or_default();
@@ -133,7 +144,7 @@ async fn read(filter: ObligationFilter, until: Timestamp, session: &Session) -> 
     let own = sides.filter(|side| side.member == member).map(|side| side.account);
     let reads = super::read_accounts(own, session).await?;
     let (_, second) = list(filter, until, session).await?;
-    let mut later = HashMap::new();
+    let mut gaps = Vec::new();
     let mut notices = session.client.notices(member, first_notice);
     for _ in first_notice..count_notices(member, session).await? {
         let certified = notices.next(session.timeout).await?;
@@ -141,13 +152,12 @@ async fn read(filter: ObligationFilter, until: Timestamp, session: &Session) -> 
             if let What::Obligation { change, obligation } = &event.what {
                 let is_owed = !change.ends(obligation) && is_summed(obligation);
                 let state = is_owed.then(|| Obligation::clone(obligation));
+                // One that settles was due when it was last seen, and could not grow.
+                if *change != Change::Settled {
+                    let (owed, height) = (Obligation::clone(obligation), certified.height());
+                    gaps.push(Gap::after(states.get(&owed.id), owed, Some(height)));
+                }
                 states.entry(obligation.id).or_default().insert(certified.height(), state);
-                let seen = Later {
-                    owed: Obligation::clone(obligation),
-                    noticed_at: Some(certified.height()),
-                };
-                // One whose first notice is of a settlement was due in the first list, and could not grow.
-                later.entry(obligation.id).or_insert((*change != Change::Settled).then_some(seen));
             }
         }
     }
@@ -155,12 +165,10 @@ async fn read(filter: ObligationFilter, until: Timestamp, session: &Session) -> 
         states.values().filter(|it| it.values().next_back().is_some_and(Option::is_some)).count();
     let heights = reads.iter().map(|read| (read.state.id, read.height())).collect();
     let mut sums = sum(states.values(), &heights);
-    for (id, owed) in second {
-        later.entry(id).or_insert(Some(Later { owed, noticed_at: None }));
-    }
+    gaps.extend(second.into_iter().map(|(id, owed)| Gap::after(states.get(&id), owed, None)));
     let mut is_exact = true;
-    for later in later.values().flatten().filter(|later| is_summed(&later.owed)) {
-        is_exact &= add_possible_cover(&mut sums, (first.get(&later.owed.id), later), &heights);
+    for gap in gaps.iter().filter(|gap| is_summed(&gap.owed)) {
+        is_exact &= add_possible_cover(&mut sums, gap, &heights);
     }
 
     let accounts = super::by_id(reads);

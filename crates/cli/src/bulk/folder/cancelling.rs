@@ -18,7 +18,7 @@ use super::{
     terms::Vocabulary,
     twins,
 };
-use crate::{premises, session::Session};
+use crate::{bulk::fates::Fate, premises, session::Session};
 
 /// The code for a request that describes another instruction than the one which it names.
 pub(super) const CONTRADICTS: &str = "NRGM";
@@ -28,8 +28,8 @@ pub(super) const MAY_BE_A_COPY: &str = "it has the name and the bytes of an earl
 
 const IS_FOREIGN: &str = "that instruction was sent or changed without this journal, as before its loss; unless it \
                           has ended, cancel it by hand";
-const WAS_WITHDRAWN: &str = "a waiver that this journal lacks has been withdrawn, and this may be its request; to \
-                             cancel the trade, put a request into a file of another name";
+const WAS_WITHDRAWN: &str = "a waiver or stop that this journal lacks has been withdrawn, and this may be its \
+                             request; to cancel the trade, put a request into a file of another name";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Try {
@@ -93,11 +93,18 @@ pub(super) async fn decide(
         (*next != Try::InDoubt).then_some((request.reference, *obligation))
     });
     let mistaken = twins::mistaken(&Vec::from_iter(waived), &book, survey, session).await?;
-    // By `TxId`: the run that saw the first request for it.
-    let mut first_asked = HashMap::new();
-    for message in history.messages.iter().filter(|message| !message.is_dropped()) {
-        if let Some(Subject::Cancellation(reference)) = message.subject {
-            first_asked.entry(reference).or_insert(message.run());
+    // By `TxId`: the height of the last request that was accepted. That run saw the file of any earlier mark.
+    let mut accepted_at = HashMap::new();
+    // By `TxId` and height: the run that first refused a request for that mark. Later files are not the mark's own.
+    let mut told = HashMap::new();
+    for (nth, message) in history.messages.iter().enumerate() {
+        let Some(Subject::Cancellation(reference)) = message.subject else { continue };
+        if let Some(height) = message.foreign_mark {
+            told.entry((reference, height)).or_insert(message.run());
+        } else if let Some((_, Fate::Certified { height, .. })) = history.sent(nth)
+            && history.has_succeeded(nth)
+        {
+            accepted_at.insert(reference, height);
         }
     }
 
@@ -122,7 +129,13 @@ pub(super) async fn decide(
             continue;
         }
         let age = arrival.latest.map_or(run, |nth| history.age(nth));
-        let is_first = first_asked.get(&reference).is_none_or(|&first| age <= first);
+        let unmarked =
+            target.as_ref().ok().filter(|it| obligation.is_some() && !is_marked(it.member));
+        let marks = unmarked.into_iter().flat_map(|it| survey.marked_at(it));
+        let foreign_mark = marks.copied().rfind(|&height| match told.get(&(reference, height)) {
+            Some(&told) => age <= told,
+            None => accepted_at.get(&reference).is_none_or(|&last| last < height),
+        });
         let decision = match (target, sent_now.get(&reference).copied().or(earlier)) {
             (Err(reason), _) => Decision::Refused(reason),
             (Ok(_), Some(nth)) => Decision::Repeats(nth),
@@ -133,12 +146,7 @@ pub(super) async fn decide(
             (Ok(it), None) if !is_marked(it.member) && survey.has_id_of(&it) => {
                 Decision::Refused(Reason::other(IS_FOREIGN))
             }
-            (Ok(it), None)
-                if is_first
-                    && obligation.is_some()
-                    && !is_marked(it.member)
-                    && survey.was_ever_waived(&it) =>
-            {
+            (Ok(_), None) if foreign_mark.is_some() => {
                 Decision::Refused(Reason::other(WAS_WITHDRAWN))
             }
             (Ok(instruction), None) => {
@@ -147,7 +155,7 @@ pub(super) async fn decide(
                 Decision::Sent(entry.with_reference(reference))
             }
         };
-        messages.push(arrival.decided(decision, run));
+        messages.push(Message { foreign_mark, ..arrival.decided(decision, run) });
     }
     for (arrival, _) in doubtful.iter().filter(|(_, reference)| !sent_now.contains_key(reference)) {
         messages.push(arrival.decided(Decision::Refused(Reason::other(MAY_BE_A_COPY)), run));

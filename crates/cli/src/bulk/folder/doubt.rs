@@ -21,7 +21,8 @@ const NUMBERS_TRIED: u64 = 1_000;
 pub(super) struct Doubts {
     /// By trade: one of its `TxId`s that has a foreign side, or whose side one has replaced.
     foreign: HashMap<usize, Reference>,
-    /// By trade: a foreign side that was found after it began, and so may have been sent in its place.
+    /// By trade: a foreign side that may have been sent in its place. It was found after the trade began, is live
+    /// under one of its `TxId`s, or has left only an obligation that may be of another correction.
     rivals: HashMap<usize, Reference>,
     /// By trade: those of its `TxId`s that may have settled, with their notices pruned.
     untraceable: HashMap<usize, Vec<Reference>>,
@@ -40,6 +41,12 @@ impl Doubts {
                 || own.is_some_and(|sent| survey.has_id_of(&sent.side.instruction))
             {
                 foreign.insert(trade, reference);
+            }
+            if thread.is_a_correction() {
+                rivals.extend(days.iter().find_map(|&day| Some((trade, survey.unexplained(day)?))));
+            }
+            if own.is_none() && survey.has_live(reference) {
+                rivals.insert(trade, reference);
             }
             let rival = days.iter().find_map(|&day| survey.found_since(intents.began(thread), day));
             rivals.extend(rival.map(|rival| (trade, rival.reference)));
@@ -106,10 +113,14 @@ impl Doubts {
 }
 
 /// If the foreign side has these terms: a side with its trade id and revision, which the ledger can only fail.
-pub(super) fn repeat(foreign: &Foreign, mut terms: DatedInstruction) -> Option<DatedInstruction> {
+pub(super) fn repeat(
+    foreign: &Foreign,
+    mut terms: DatedInstruction,
+    tolerance: u64,
+) -> Option<DatedInstruction> {
     let has_common_id = Particulars::of(&terms).has_common_id();
     if let Some(side) = foreign.side {
-        if has_common_id {
+        if has_common_id && terms.instruction.cash.abs_diff(side.instruction.cash) <= tolerance {
             // It may have taken the counterparty's amount.
             terms.instruction.cash = side.instruction.cash;
         }

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use tallyrun_iso20022::incoming::{Reason, Subject};
 use tallyrun_protocol::{
-    DatedInstruction, Digest, Entry, Outcome, Reference, Timestamp, Transaction,
+    DatedInstruction, Digest, Entry, Height, Outcome, Reference, Timestamp, Transaction,
 };
 
 use super::{MESSAGES_PER_LINE, likeness::Particulars};
@@ -41,6 +41,9 @@ pub(crate) struct Message {
     /// When the file of a request to cancel was written.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) written: Option<SystemTime>,
+    /// The request was refused for a mark of this height, which the journal lacks.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) foreign_mark: Option<Height>,
     /// The run that found that file gone. A request has no id, so this is what tells it from a later one.
     #[serde(skip)]
     pub(super) gone_by: Option<Run>,

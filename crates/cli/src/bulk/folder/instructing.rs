@@ -7,7 +7,9 @@ use std::{
 
 use anyhow::Result;
 use tallyrun_iso20022::incoming::{Reason, Request, SettlementInstruction};
-use tallyrun_protocol::{DatedInstruction, Digest, Entry, Outcome, Reference, Transaction};
+use tallyrun_protocol::{
+    AssetId, DatedInstruction, Digest, Entry, Outcome, Reference, Timestamp, Transaction,
+};
 
 use super::{
     book::{Book, Sent, Slot, slot},
@@ -32,6 +34,7 @@ pub(super) struct Instructor<'a> {
     pub survey: &'a Survey,
     /// As [`super::tolerance::amounts`] gives them.
     pub amounts_to_take: HashMap<Digest, u64>,
+    pub tolerances: HashMap<AssetId, u64>,
     /// The member says that it has corrected no rejected instruction without a link.
     pub are_uncorrected: bool,
 }
@@ -134,7 +137,8 @@ impl Instructor<'_> {
         if foreign.is_empty() || book.latest(reference).is_some_and(|sent| sent.failure.is_none()) {
             return None;
         }
-        Some(match foreign.iter().find_map(|foreign| doubt::repeat(foreign, it.side)) {
+        let tolerance = self.tolerances.get(&it.side.dated.currency).copied().unwrap_or(0);
+        Some(match foreign.iter().find_map(|foreign| doubt::repeat(foreign, it.side, tolerance)) {
             Some(side) => row(side, reference),
             None => Decision::Refused(Reason::new("REFE", TXID_IS_USED)),
         })
@@ -187,6 +191,12 @@ impl Instructor<'_> {
     }
 
     fn doubt(&self, it: &Candidate, intents: &Intents, doubts: &Doubts) -> Option<Reason> {
+        // No later survey would look back so far.
+        if it.terms.trade_date() > self.session.client.now() + Timestamp::DAY_MS {
+            let text =
+                "TradDt: it is later than tomorrow; mend it, or run --again on the day before";
+            return Some(Reason::new("DTRD", text));
+        }
         let unknown = intents.broken_link(it.thread);
         let unknown =
             unknown.map(|other| format!("this journal has read no instruction {other:?}"));

@@ -242,6 +242,10 @@ impl<'a> Thread<'a> {
         self.versions.iter().filter_map(|version| version.terms)
     }
 
+    pub(super) fn is_a_correction(&self) -> bool {
+        !self.originals.is_empty()
+    }
+
     pub(super) fn trade_dates(&self) -> Vec<Timestamp> {
         self.terms().map(|terms| terms.trade_date()).collect()
     }

@@ -12,7 +12,7 @@ use tallyrun_iso20022::{
     trade_id,
 };
 use tallyrun_protocol::{
-    Checkpoint, DatedEnd, DatedInstruction, Digest, Instruction, Mark, PartyId, Reference,
+    Checkpoint, DatedEnd, DatedInstruction, Digest, Height, Instruction, Mark, PartyId, Reference,
     Timestamp, api::Whose,
 };
 
@@ -27,6 +27,7 @@ use crate::{premises, session::Session};
 /// A side that the ledger has accepted, but not from this journal.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Foreign {
+    member: PartyId,
     pub(super) reference: Reference,
     /// The one that it has become, or would.
     pub(super) obligation: Digest,
@@ -51,16 +52,20 @@ impl Foreign {
 #[derive(Default)]
 pub(super) struct Survey {
     foreign: HashMap<Reference, Vec<Foreign>>,
-    /// The obligations of those.
-    used: HashSet<Digest>,
+    /// The obligations of those, and all whose sides are unknown, with the member.
+    used: HashSet<(PartyId, Digest)>,
+    /// By trade date: the reference of an obligation whose side is pruned, and of which no message speaks.
+    unexplained: HashMap<Timestamp, Reference>,
     /// By trade date: the one that was found last.
     latest: HashMap<Timestamp, Foreign>,
     /// The ids of the sides that are the journal's own or among the foreign ones, and of their obligations.
     known: HashSet<Digest>,
     /// The ids of the sides that were cancelled or have expired.
     unmatched: HashSet<Digest>,
-    /// The obligations that the member has waived at some time.
-    waived: HashSet<Digest>,
+    /// The obligations that have ended.
+    ended: HashSet<Digest>,
+    /// When a member has waived or stopped an obligation, oldest first.
+    marked: HashMap<(PartyId, Digest), Vec<Height>>,
     /// If notices are pruned: the time up to which a trade may have settled unseen.
     blind_until: Option<Timestamp>,
 }
@@ -110,17 +115,24 @@ impl Survey {
         let is_reached = |block: &Checkpoint| block.time + Timestamp::DAY_MS >= first_day;
         let span = client.agreed_notices_since(member, is_reached, *timeout).await?;
         let mut notices = client.notices(member, span.numbers.start);
+        let mut marks = HashMap::new();
         for _ in span.numbers {
-            for event in notices.next(*timeout).await?.notice.events {
+            let certified = notices.next(*timeout).await?;
+            for event in &certified.notice.events {
                 if let Some((end, &side)) = event.instruction() {
                     self.meet(event.reference, side);
                     if matches!(end, DatedEnd::Cancelled | DatedEnd::Expired) {
                         self.unmatched.insert(side.id());
                     }
-                } else if let Some((_, owed)) = event.obligation()
-                    && premises::mark_of(owed, member) == Mark::Waived
-                {
-                    self.waived.insert(owed.id);
+                } else if let Some((change, owed)) = event.obligation() {
+                    let mark = premises::mark_of(owed, member);
+                    if change.ends(owed) {
+                        self.ended.insert(owed.id);
+                    } else if mark == Mark::None {
+                        marks.remove(&owed.id);
+                    } else if marks.insert(owed.id, mark) != Some(mark) {
+                        self.marked.entry((member, owed.id)).or_default().push(certified.height());
+                    }
                 }
             }
         }
@@ -132,8 +144,21 @@ impl Survey {
             let obligation = listed.obligation.id;
             let is_known = self.known.contains(&obligation);
             for (side, reference) in listed.obligation.sides().into_iter().zip(references) {
-                if side.member == member && !is_known && intents.find(reference).is_some() {
-                    self.add(Foreign { reference, obligation, side: None, known_from: None });
+                if side.member != member || is_known {
+                    continue;
+                }
+                if intents.find(reference).is_some() {
+                    self.add(Foreign {
+                        member,
+                        reference,
+                        obligation,
+                        side: None,
+                        known_from: None,
+                    });
+                } else {
+                    self.used.insert((member, obligation));
+                    let day = listed.obligation.trade.as_ref().and_then(trade_id::day);
+                    self.unexplained.extend(day.map(|day| (day, reference)));
                 }
             }
         }
@@ -144,14 +169,15 @@ impl Survey {
     fn meet(&mut self, reference: Reference, side: DatedInstruction) {
         if trade_id::may_be_of_a_message(&side) && !self.known.contains(&side.id()) {
             let obligation = premises::obligation_of(&side.instruction);
-            self.add(Foreign { reference, obligation, side: Some(side), known_from: None });
+            let member = side.instruction.member;
+            self.add(Foreign { member, reference, obligation, side: Some(side), known_from: None });
         }
     }
 
     fn add(&mut self, foreign: Foreign) {
         self.known.extend(foreign.side.map(|side| side.id()));
         self.known.insert(foreign.obligation);
-        self.used.insert(foreign.obligation);
+        self.used.insert((foreign.member, foreign.obligation));
         self.latest.extend(foreign.trade_date().map(|day| (day, foreign.clone())));
         self.foreign.entry(foreign.reference).or_default().push(foreign);
     }
@@ -181,15 +207,27 @@ impl Survey {
 
     /// Whether a foreign side has had its trade id.
     pub(super) fn has_id_of(&self, side: &Instruction) -> bool {
-        !self.used.is_empty() && self.used.contains(&premises::obligation_of(side))
+        !self.used.is_empty() && self.used.contains(&(side.member, premises::obligation_of(side)))
     }
 
     pub(super) fn has_ended_unmatched(&self, side: &DatedInstruction) -> bool {
         self.unmatched.contains(&side.id())
     }
 
-    pub(super) fn was_ever_waived(&self, side: &Instruction) -> bool {
-        self.waived.contains(&premises::obligation_of(side))
+    /// Whether one with this `TxId`, of any trade date, is not known to have ended.
+    pub(super) fn has_live(&self, reference: Reference) -> bool {
+        self.under(reference, &[]).iter().any(|it| {
+            !self.ended.contains(&it.obligation)
+                && !it.side.is_some_and(|side| self.has_ended_unmatched(&side))
+        })
+    }
+
+    pub(super) fn unexplained(&self, day: Timestamp) -> Option<Reference> {
+        self.unexplained.get(&day).copied()
+    }
+
+    pub(super) fn marked_at(&self, side: &Instruction) -> &[Height] {
+        self.marked.get(&(side.member, premises::obligation_of(side))).map_or(&[], Vec::as_slice)
     }
 
     /// Whether a trade with this settlement date, or with an unknown one, may have settled without a trace.
