@@ -40,12 +40,12 @@ Release 0.4.0 promised only that a repeat fails as a duplicate, and that earlier
 
 **The rule: a trade is in doubt unless the journal knows all that the ledger may have of it, and nothing new is signed for a trade in doubt.** `survey.rs` asks the ledger in every run that decides anything. The sides that the journal has not signed are *foreign*, and it records them. `doubt.rs` says what follows, and [the manual](../docs/iso20022.md#after-a-lost-journal) has the table.
 
-1. The ledger keeps each side's `TxId` as its reference. An accepted side is pending, or its end is in a notice. The survey reads both in that order, with f+1 validators, so it misses none.
-2. A foreign `TxId` is signed only with the trade id that it has, which must fail. So no `TxId` is accepted twice, and a new twin skips the foreign numbers.
+1. The ledger keeps each side's `TxId` as its reference. An accepted side is pending, or its end is in a notice. The survey reads both in that order, with f+1 validators, so it misses none since the day before the trade date.
+2. A foreign `TxId` is signed only with the trade id that it has, which must fail. So no `TxId` is accepted twice for one trade date, and a new twin skips the foreign numbers.
 3. A correction goes only if its links reach a message that the journal has read, and no `TxId` of its trade is foreign. So the journal has each side that it could double.
 4. The ledger keeps no links, so any foreign side may be the successor of a file that is still there. So all trades of its trade date that began before it was found are in doubt, until the member says otherwise. The finding is recorded after those refusals, so a kill only widens the doubt.
-5. A request changes only a side that the journal has signed. If the notices show a waiver that the journal lacks, the first request may be the old one.
-6. With pruned notices, an open trade shows by its obligation's reference. One that has settled leaves nothing, but none settles before its date. From then on its correction is in doubt. Of identical trades one goes first, and an unexplained duplicate puts the others in doubt.
+5. A request changes only a side that the journal has signed. If the notices show a waiver or stop that the journal lacks, any request that is there when it is found may be the old one.
+6. With pruned notices, an open trade shows by its obligation's reference. One that has settled leaves nothing, but none settles before its date. From then on its correction is in doubt. Of identical trades one goes first, and an unexplained duplicate puts the others in doubt. That holds only if their numbers have no gap.
 
 | Option | Verdict |
 |---|---|
@@ -56,8 +56,11 @@ Release 0.4.0 promised only that a repeat fails as a duplicate, and that earlier
 | Let any foreign side stop the folder | One instruction by hand, or yesterday's folder, would stop a member's day |
 | Ask always, and doubt by trade | Chosen |
 
-The argument has premises. An instruction is sent no earlier than the day before its trade date. A successor that the folder no longer has, and that nothing names, has its original's trade date and an unpruned trace. No envelope of the lost journal is still on its way.
+The argument has premises. An instruction is sent no earlier than the day before its trade date, which 0.4.0 did not enforce. A successor that the folder no longer has, and that nothing names, has its original's trade date and an unpruned trace. No envelope of the lost journal is still on its way.
 A message that the ledger never accepted leaves no trace at all. A folder with only such a file and no journal is the same as a new one, so no rule can hold that file back.
+
+**So the rule is an aim that the code does not always reach.** A trade can still be instructed wrongly ([FI81](bugs/fi81-txid-with-another-trade-date.md), [FI88](bugs/fi88-sent-days-ahead.md), [FI91](bugs/fi91-settled-twin-sent-into-a-gap.md), [FI95](bugs/fi95-rejected-file-sent-as-new.md)),
+or cancelled wrongly ([FI84](bugs/fi84-open-trades-with-pruned-notices.md), [FI96](bugs/fi96-request-without-a-trace.md)). Members whose journals are whole pay for it too ([FI83](bugs/fi83-instruction-from-elsewhere.md), [FI85](bugs/fi85-pruning-overtakes-a-survey.md), [FI89](bugs/fi89-remedies-refused-after-pruning.md)).
 
 `ForgetfulDay` in the random test loses the journal, or puts any earlier copy back, before a fifth of its runs. It archives files, sends late twins, and makes first runs with a wrong key. The code before this rule fails it within the three days that CI plays.
 

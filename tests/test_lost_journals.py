@@ -1,18 +1,23 @@
 """A folder whose journal is lost, or is an old copy, signs nothing for a trade that is in doubt."""
 
 import datetime
+import subprocess
 
 import pytest
 
 import tallyrun as t
-from devnet import eventually
+from desk import ISSUER, Desk
+from devnet import ROOT, Devnet, eventually
 from folders import freeze, marks, match, pending, sell
-from iso import APPLE, NEXT_WEEK, TODAY
+from iso import APPLE, NEXT_WEEK, TODAY, Office
 from known_issue import KnownIssue
 from test_folder_corrections import Sale, desk, pair  # noqa: F401
+from test_old_journals import old_release  # noqa: F401
 
 DAY_MS = 86_400_000
-MIDNIGHT = (datetime.date.fromisoformat(TODAY) - datetime.date(1970, 1, 1)).days * DAY_MS
+MIDNIGHT = (
+    datetime.date.fromisoformat(TODAY) - datetime.date(1970, 1, 1)
+).days * DAY_MS
 
 
 class Folder:
@@ -87,7 +92,9 @@ def test_doubt_outlasts_a_first_run_that_fails_otherwise(folder, mistake, tmp_pa
     seller = Sale(*folder.pair).seller
     folder.forget()
     (tmp_path / "names.csv").write_text("kind,name,ledger\naccount,OTHER,1\n")
-    seller.send(folder.desk.key(0) if mistake == "key" else f"--names {tmp_path}/names.csv", 3)
+    seller.send(
+        folder.desk.key(0) if mistake == "key" else f"--names {tmp_path}/names.csv", 3
+    )
     seller.cancel("A", "DELI")
     folder.sell("B", cash=89, link="A")
     for options in "", "--again", "--again --uncorrected":
@@ -100,7 +107,10 @@ def test_a_new_identical_trade_is_not_taken_for_an_old_one(folder):
     folder.forget()
     folder.sell("T10")
     for options, result in ("", "refused"), ("--again --uncorrected", "pending"):
-        assert folder.seller.send(options, 3) == {"T9": "duplicate_instruction", "T10": result}
+        assert folder.seller.send(options, 3) == {
+            "T9": "duplicate_instruction",
+            "T10": result,
+        }
     folder.expect("T10", "T9")
     folder.seller.cancel("T10", "DELI")
     folder.seller.send(status=3)
@@ -155,7 +165,10 @@ def test_an_old_journal_does_not_repeat_a_withdrawn_request(pair):  # noqa: F811
         "ask withdraw",
         "stop",
         "",
-        pytest.param("ask", marks=pytest.mark.xfail(strict=True, raises=KnownIssue, reason="FI96")),
+        pytest.param(
+            "ask",
+            marks=pytest.mark.xfail(strict=True, raises=KnownIssue, reason="FI96"),
+        ),
     ],
 )
 def test_nor_does_it_repeat_a_later_request(pair, before):  # noqa: F811
@@ -201,7 +214,9 @@ def test_a_foreign_side_does_not_use_up_its_counterpartys_number(folder):
 def move_the_trade_date(office, file, days):
     path, element = office.inbox / f"{file}.xml", ">{}</Dt></Dt></TradDt>"
     day = datetime.date.fromisoformat(TODAY) + datetime.timedelta(days)
-    path.write_text(path.read_text().replace(element.format(TODAY), element.format(day)))
+    path.write_text(
+        path.read_text().replace(element.format(TODAY), element.format(day))
+    )
 
 
 def test_no_instruction_goes_before_the_eve_of_its_trade_date(pair):  # noqa: F811
@@ -249,7 +264,9 @@ def test_nor_does_a_side_with_the_validity_of_a_message(pair):  # noqa: F811
     seller, buyer = pair
     date = MIDNIGHT + 7 * DAY_MS
     terms = 5, 1, 0, f"X@{date}", date + 28 * DAY_MS
-    side = t.Instruction(seller.member, t.Side.DELIVER, seller.account, buyer.member, *terms)
+    side = t.Instruction(
+        seller.member, t.Side.DELIVER, seller.account, buyer.member, *terms
+    )
     seller.desk.send([side.dated(date)], seller.member)
     sell(*pair, "N")
     if "that this journal lacks" in seller.desk.complaint(seller.sending, 3):
@@ -266,3 +283,32 @@ def test_a_rejected_file_is_not_sent_because_the_journal_is_lost(pair):  # noqa:
     folder.forget()
     if folder.seller.send() == {"A": "pending"}:
         raise KnownIssue("a file that was advised as rejected is live")
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="FI88")
+def test_what_the_last_release_sent_days_ahead_is_found(
+    old_release, tmp_path, monkeypatch
+):  # noqa: F811
+    clock, source = tmp_path / "clock.so", ROOT / "tests/old-network/clock.c"
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", clock, source, "-ldl"], check=True)
+    monkeypatch.setenv("LD_PRELOAD", str(clock))
+    monkeypatch.setenv("CLOCK_SHIFT_S", str(-3 * 86_400))
+    options = tmp_path / "net", "--validators", "1", "--accounts", "300", "--no-settler"
+    with Devnet(*options) as network:
+        past = Desk(network, None)
+        past.run(f"upkeep create-asset {APPLE} --issuer {ISSUER}")
+        seller, buyer = Office(past, 1, 1), Office(past, 2, 2)
+        sell(seller, buyer, "A")
+        buyer.instruct("P", "RECE", seller, 10, 90, day=NEXT_WEEK)
+        with old_release():
+            seller.send()
+            assert buyer.send() == {"P": "matched"}
+    monkeypatch.setenv("CLOCK_SHIFT_S", "0")
+    for file in tmp_path.glob("net/**/CLOCK"):
+        file.unlink()
+    past.run("confirm --config validator-0/config.toml")
+    with Devnet(*options):
+        (seller.inbox / ".journal").unlink()
+        sell(seller, buyer, "B", 11, link="A")
+        if seller.send(status=3)["B"] == "pending":
+            raise KnownIssue("a correction is live beside its matched original")

@@ -313,6 +313,7 @@ The letters of these ids name the part that was being tested.
 | [CN12](cn12-no-quorum-while-committing.md) | The console said "No quorum" while payments were certified | fixed |
 | [CN30](cn30-need-from-a-later-trade.md) | A trade that matches during a reading feigns a need | fixed |
 | [CN31](cn31-trades-in-every-reading.md) | Trades that match during every reading can feign a need | fixed |
+| [CN32](cn32-net-marked-during-a-reading.md) | `--funding` feigns a need, and calls it exact | fixed |
 | [CO2](co2-jump-after-a-restart.md) | after a start, a jump of the clock was believed at once | fixed |
 | [CO3](co3-packing-stops.md) | one batch that did not compress stopped all packing | fixed |
 | [CO4](co4-starter-costs-a-view.md) | a validator that started an epoch behind cost a view | fixed |
@@ -418,6 +419,20 @@ The letters of these ids name the part that was being tested.
 | [FI72](fi72-new-twin-after-a-lost-journal.md) | after a lost journal, a new identical trade takes the old one's number | fixed |
 | [FI73](fi73-cancelled-by-hand.md) | the correction of a side that was cancelled by hand is refused | fixed |
 | [FI74](fi74-a-stop-overtakes-a-waiver.md) | A waiver lifts a stop that overtakes it | open |
+| [FI81](fi81-txid-with-another-trade-date.md) | After a lost journal, a `TxId` is accepted again with another trade date | fixed in part |
+| [FI82](fi82-withdrawn-request-sent-again.md) | An old journal sends a withdrawn request again, and ends a wanted trade | fixed |
+| [FI83](fi83-instruction-from-elsewhere.md) | One instruction from elsewhere gets unrelated files rejected | fixed in part |
+| [FI84](fi84-open-trades-with-pruned-notices.md) | With pruned notices, an old journal ends or doubles an open trade | fixed in part |
+| [FI85](fi85-pruning-overtakes-a-survey.md) | A folder's run fails if pruning overtakes its survey | open |
+| [FI87](fi87-both-members-in-one-folder.md) | After a lost journal, the two sides in one folder never match | fixed |
+| [FI88](fi88-sent-days-ahead.md) | After a lost journal, a trade that was sent days ahead is doubled | fixed in part |
+| [FI89](fi89-remedies-refused-after-pruning.md) | With pruned notices, remedies are refused although the journal is whole | open |
+| [FI90](fi90-neighbouring-journals-read-whole.md) | A new bulk file reads all of the journals of instructions beside it | open |
+| [FI91](fi91-settled-twin-sent-into-a-gap.md) | After a lost journal and pruning, a settled trade is instructed again | open |
+| [FI92](fi92-another-amount-called-a-repeat.md) | After a lost journal, another amount passes for a repeat | fixed |
+| [FI94](fi94-copy-that-ends-in-an-envelope.md) | A journal's copy that ends in a pruned envelope stops its folder | open |
+| [FI95](fi95-rejected-file-sent-as-new.md) | After a lost journal, a rejected file is sent as new | open |
+| [FI96](fi96-request-without-a-trace.md) | An old journal repeats a withdrawn request that had changed nothing | open |
 | [A test](gap-closed-by-queued-frames.md) | A test of gaps failed by chance, because its validator had no gap | fixed |
 | [LE1](le1-price-forgotten.md) | a restarted settler forgot the price, and paid a gain before its loss | fixed |
 | [LE2](le2-ring-beside-an-older-fail.md) | a ring never settled beside an older fail that was owed onward | fixed |

@@ -1,0 +1,15 @@
+# FI83: One instruction from elsewhere gets unrelated files rejected
+
+State: fixed in part
+
+**Who found it.** The tester of [the rule for lost journals](../folder-rule.md#lost-and-old-journals).
+
+**How it showed.** No journal was lost. After an amendment by hand, a row with a message's id and validity, or a second folder, each new file of that trade date in the next run was refused. Release 0.4.0 sends them.
+
+**Cause.** Those sides look like a lost journal's, and any of them may have been sent in a file's place.
+
+**Fix.** An amendment counts only if it lasts at least as long as a message's would.
+
+**What is open.** The ledger shows the others just as it shows a lost journal's sides. To ignore them would let an original go beside its archived correction. `--again --uncorrected` sends the files.
+
+**Test.** `test_an_amendment_by_hand_holds_up_no_file` in `tests/test_lost_journals.py`. It fails without the fix. `test_nor_does_a_side_with_the_validity_of_a_message` is expected to fail.
