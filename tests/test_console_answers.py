@@ -157,6 +157,17 @@ def test_a_trade_that_settles_while_the_page_reads_shows_no_lack(desk, page):
     assert "lack" not in rows(page, "fails").inner_text()
 
 
+def draw_once_at(desk, page, time):
+    """The page's day is then that of `time`, whatever the hour."""
+    status = desk.network.get(0, "/v1/status") | {"time": time}
+    page.route("**/v1/status", lambda route: route.fulfill(json=status))
+    page.add_init_script("""
+        AbortSignal.timeout = () => undefined;
+        const isDrawn = () => !document.querySelector("#books").hidden;
+        Object.defineProperty(document, "hidden", { get: isDrawn });
+    """)
+
+
 @pytest.mark.parametrize(
     ("member", "is_due", "readings"), [(86, True, 3), (87, False, 1), (88, False, 3)]
 )
@@ -177,19 +188,35 @@ def test_nor_does_one_that_has_matched_meanwhile_with_its_cover(
         height = desk.send([t.Settle((t.Leg(sale.id),))], VENUE)[0].height
         route.continue_(url=f"{route.request.url}&min_height={height}")
 
-    # The page's day is that of the purchase, whatever the hour. It draws only once.
-    status = desk.network.get(0, "/v1/status") | {"time": tomorrow}
-    page.route("**/v1/status", lambda route: route.fulfill(json=status))
-    page.add_init_script("""
-        AbortSignal.timeout = () => undefined;
-        const isDrawn = () => !document.querySelector("#books").hidden;
-        Object.defineProperty(document, "hidden", { get: isDrawn });
-    """)
+    draw_once_at(desk, page, tomorrow)
     page.route(f"**/v1/accounts/{ours[1]}?*", trade_first, times=readings)
     page.goto(f"{desk.network.urls[0]}/member.html?member={member}")
     expect(page.locator("#fails")).to_contain_text("OWED")
     assert rows(page, "funding").all_inner_texts() == []
     assert ("more may be needed" in page.locator("#funding").inner_text()) == (not is_due)
+
+
+def test_nor_does_a_net_that_is_marked_and_booked_into_meanwhile(desk, page):
+    ours, theirs = desk.empty_accounts(84, 85)
+    desk.fund({(ours, 5): 100})
+    tomorrow = in_seconds(DAY)
+    sale = t.Book(ours, theirs, 5, 100, t.CASH, 100, tomorrow)
+    desk.send([sale], VENUE)
+    stopped = desk.send([t.Waive(85, sale.net, t.Stopped())], 85)[0].height
+    desk.network.get(0, f"/v1/parties?min_height={stopped}")
+
+    def buy_back_first(route):
+        desk.send([t.Waive(85, sale.net, t.Unmarked())], 85)
+        desk.send([t.Book(theirs, ours, 5, 60, t.CASH, 60, tomorrow)], VENUE)
+        height = desk.send([t.Transfer(ours, 0, 5, 60)], 84)[0].height
+        route.continue_(url=f"{route.request.url}&min_height={height}")
+
+    draw_once_at(desk, page, tomorrow)
+    page.route(f"**/v1/accounts/{ours}?*", buy_back_first, times=1)
+    page.goto(f"{desk.network.urls[0]}/member.html?member=84")
+    expect(page.locator("#books")).to_be_visible()
+    assert desk.holdings(ours)[5] == 40
+    assert rows(page, "funding").all_inner_texts() == []
 
 
 def test_a_member_with_long_lists_is_told_of_news_and_of_a_dead_validator(desk, page):

@@ -68,17 +68,12 @@ class Trade:
 
 
 class Day:
-    DEEDS = (
-        "new new correct correct cancel cancel resend resend mend copy remove freeze"
-    )
+    DEEDS = "new new correct correct cancel cancel resend resend mend copy remove freeze"
 
     def __init__(self, pair, seed, naming):
         self.seller, self.buyer = self.pair = pair
         self.desk, self.inbox = self.seller.desk, self.seller.inbox
-        self.chance, self.naming = (
-            random.Random(seed),
-            random.Random(f"{seed} {naming}"),
-        )
+        self.chance, self.naming = random.Random(seed), random.Random(f"{seed} {naming}")
         self.story = [f"seed {seed}"]
         self.trades, self.accepted, self.matched = [], {}, {}
         self.is_frozen, self.has_finished, self.was_killed = False, True, False
@@ -97,9 +92,7 @@ class Day:
 
     def require(self, number, holds, *details):
         self.counts[number] += 1
-        assert holds, "\n".join(
-            [*self.story, f"property {number} is broken: {details}"]
-        )
+        assert holds, "\n".join([*self.story, f"property {number} is broken: {details}"])
 
     def new_name(self, message):
         used = not message.cash and self.vacant.pop(message.reference, None)
@@ -110,36 +103,18 @@ class Day:
         reference = reference or f"T{self.trades.index(trade)}-{len(trade.messages)}"
         message = Message(reference, cash or 1_000 * trade.number + len(trade.messages))
         message.is_readable = isin == APPLE
-        if not (
-            trade.common_id
-            or link
-            or any(it.reference == reference for it in trade.messages)
-        ):
+        if not (trade.common_id or link or any(it.reference == reference for it in trade.messages)):
             self.unrivalled.clear()
         trade.messages.append(message)
         day = time.strftime("%F", time.gmtime(self.start + 86_400 * (1 + trade.number)))
-        options = {
-            "day": day,
-            "common_id": trade.common_id,
-            "file": self.new_name(message),
-        }
-        sell(
-            *self.pair,
-            reference,
-            trade.number,
-            message.cash,
-            link,
-            isin=isin,
-            **options,
-        )
+        options = {"day": day, "common_id": trade.common_id, "file": self.new_name(message)}
+        sell(*self.pair, reference, trade.number, message.cash, link, isin=isin, **options)
         self.story.append(f"{message}, common id {trade.common_id!r}, link {link!r}")
 
     def begin_a_trade(self):
         number, kind = len(self.trades) + 1, self.chance.randrange(5)
         for _ in range(1 + (kind == 0)):
-            self.trades.append(
-                Trade(number, f"C{number}" if kind > 2 else "", is_closed=kind == 0)
-            )
+            self.trades.append(Trade(number, f"C{number}" if kind > 2 else "", is_closed=kind == 0))
             self.instruct(self.trades[-1])
 
     def act(self):
@@ -169,18 +144,11 @@ class Day:
             self.cancel(trade, trade.last.reference)
         elif deed in ("copy", "remove"):
             self.move_a_file(trade, self.chance.choice(trade.messages), deed)
-        elif (
-            self.has_finished
-            and all(it.is_seen for it in trade.messages)
-            and self.is_new(trade)
-        ):
+        elif self.has_finished and all(it.is_seen for it in trade.messages) and self.is_new(trade):
             if deed == "mend":
                 self.instruct(trade, trade.last.reference)
             else:
-                amounts = [
-                    0,
-                    *(it.cash for it in trade.messages if it.cash and it.is_readable),
-                ]
+                amounts = [0, *(it.cash for it in trade.messages if it.cash and it.is_readable)]
                 self.instruct(trade, cash=self.chance.choice(amounts))
 
     def cancel(self, trade, reference):
@@ -199,9 +167,7 @@ class Day:
             # A later message could not be linked to the earlier ones through this one.
             trade.is_closed |= not message.is_seen
         elif paths and message.cash:
-            (self.inbox / f"{self.new_name(message)}.xml").write_bytes(
-                paths[0].read_bytes()
-            )
+            (self.inbox / f"{self.new_name(message)}.xml").write_bytes(paths[0].read_bytes())
             message.is_copied = True
         self.story.append(f"{deed} {message}")
 
@@ -214,9 +180,7 @@ class Day:
         for reference, obligation in self.matched.items():
             if self.chance.random() < 0.15:
                 mark = t.Stopped() if own[obligation] == t.Mark.NONE else t.Unmarked()
-                self.desk.send(
-                    [t.Waive(self.seller.member, obligation, mark)], self.seller.member
-                )
+                self.desk.send([t.Waive(self.seller.member, obligation, mark)], self.seller.member)
                 self.story.append(f"{reference} gets {mark}")
                 if own[obligation] == t.Mark.NONE:
                     self.unseen_stops.add(reference)
@@ -233,10 +197,7 @@ class Day:
         return not any(it.reference in self.accepted for it in trade.messages)
 
     def pending(self):
-        return {
-            it.reference: it
-            for it in self.desk.client.pending_sides(self.seller.member)
-        }
+        return {it.reference: it for it in self.desk.client.pending_sides(self.seller.member)}
 
     def signed(self):
         return signed(self.inbox / ".journal")
@@ -244,14 +205,8 @@ class Day:
     def live_terms(self):
         own = marks(self.seller)
         return (
-            {
-                reference: side.instruction.cash
-                for reference, side in self.pending().items()
-            },
-            {
-                reference: own[obligation]
-                for reference, obligation in self.matched.items()
-            },
+            {reference: side.instruction.cash for reference, side in self.pending().items()},
+            {reference: own[obligation] for reference, obligation in self.matched.items()},
         )
 
     def finish(self, options=""):
@@ -288,9 +243,7 @@ class Day:
             self.act()
         if new := self.instructions() - known:
             self.newcomers = new if self.has_finished else []
-            self.unrivalled |= {
-                it for it in new if self.trade_of(it.reference).common_id
-            }
+            self.unrivalled |= {it for it in new if self.trade_of(it.reference).common_id}
         return self.chance.choice(["", "", "--again"])
 
     def step(self, fault):
@@ -312,12 +265,8 @@ class Day:
         for kind, reference in rejected(self.seller):
             self.answers.add((kind, reference))
             if kind == "sese.024" and reference in self.accepted:
-                own_messages = (
-                    it for it in self.trade_of(reference).messages if it.cash
-                )
-                is_news = any(
-                    it.reference == reference and it.is_copied for it in own_messages
-                )
+                own_messages = (it for it in self.trade_of(reference).messages if it.cash)
+                is_news = any(it.reference == reference and it.is_copied for it in own_messages)
                 self.require(6, is_news, "a rejection of", reference)
         for obligation, mark in marks(self.seller).items():
             if own[obligation] == t.Mark.STOPPED:
@@ -349,24 +298,12 @@ class Day:
         own = [it for it in messages if it.reference == entry.reference]
         if not isinstance(entry.transaction, t.DatedInstruction):
             named = (
-                own.index(self.accepted[entry.reference])
-                if entry.reference in self.accepted
-                else 0
+                own.index(self.accepted[entry.reference]) if entry.reference in self.accepted else 0
             )
-            return any(
-                it.files and not it.cash and not it.is_accepted for it in own[named:]
-            )
-        [message] = (
-            it for it in own if it.cash == entry.transaction.instruction.cash // 100
-        )
-        later = [
-            it
-            for it in messages[messages.index(message) + 1 :]
-            if it.files or it.is_seen
-        ]
-        is_withdrawn = (
-            any(it in own for it in later) and entry.transaction.dated.revision == 0
-        )
+            return any(it.files and not it.cash and not it.is_accepted for it in own[named:])
+        [message] = (it for it in own if it.cash == entry.transaction.instruction.cash // 100)
+        later = [it for it in messages[messages.index(message) + 1 :] if it.files or it.is_seen]
+        is_withdrawn = any(it in own for it in later) and entry.transaction.dated.revision == 0
         return message.files and not is_withdrawn and not any(it.cash for it in later)
 
     def check_results(self, status):
@@ -390,33 +327,21 @@ class Day:
                     self.require(6, is_answered or was_answered or is_excused, row)
                 elif row["result"] in ACCEPTED and message.cash:
                     self.accepted[reference] = message
-                    self.require(
-                        6, (row["now"] == "pending") == (reference in pending), row
-                    )
-                    self.require(
-                        6, (row["now"] == "matched") == (reference in own), row
-                    )
+                    self.require(6, (row["now"] == "pending") == (reference in pending), row)
+                    self.require(6, (row["now"] == "matched") == (reference in own), row)
                 elif row["result"] in ACCEPTED:
                     message.is_accepted = True
                     words = {None: "done", t.Mark.NONE: "withdrawn"}
-                    self.require(
-                        6, row["now"] == words.get(own.get(reference), "pending"), row
-                    )
+                    self.require(6, row["now"] == words.get(own.get(reference), "pending"), row)
                 message.reported[row["file"]] = row["result"]
 
     def is_outdone(self, message):
         """Whether it is the retry of a version that the ledger has failed, and so the export has
         answered, after another version was accepted."""
-        rows = (
-            it for it in self.signed() if isinstance(it.transaction, t.DatedInstruction)
-        )
-        versions = {
-            (it.reference, it.transaction.instruction.cash // 100) for it in rows
-        }
+        rows = (it for it in self.signed() if isinstance(it.transaction, t.DatedInstruction))
+        versions = {(it.reference, it.transaction.instruction.cash // 100) for it in rows}
         has_failed = (message.reference, message.cash) in versions
-        return (
-            has_failed and self.accepted.get(message.reference, message) is not message
-        )
+        return has_failed and self.accepted.get(message.reference, message) is not message
 
     def check_trades(self, were_live, options):
         pending, own = self.live_terms()
@@ -425,19 +350,12 @@ class Day:
             sides = live & {it.reference for it in trade.messages}
             self.require(1, len(sides) <= 1, sides)
             for it in trade.messages:
-                if (
-                    it.files
-                    and not it.cash
-                    and not it.is_seen
-                    and it.reference in were_live
-                ):
+                if it.files and not it.cash and not it.is_seen and it.reference in were_live:
                     is_unmarked = own.get(it.reference) == t.Mark.NONE
                     # An old journal would show the same for a request that was withdrawn.
                     is_refused = set(it.reported.values()) == {"refused"}
                     is_doubted = it.reference in unseen_stops and is_refused
-                    self.require(
-                        5, it.reference not in pending and is_unmarked == is_doubted, it
-                    )
+                    self.require(5, it.reference not in pending and is_unmarked == is_doubted, it)
                     self.unseen_stops.discard(it.reference)
             newest = trade.messages[-1]
             is_new = not (newest.is_seen or self.was_killed)
@@ -447,18 +365,10 @@ class Day:
             # A cancelled one may have used up the common id, even if no run has reported it.
             is_alone = all(
                 it.reference == newest.reference
-                or not (
-                    it.reference in self.accepted or (trade.common_id and not it.cash)
-                )
+                or not (it.reference in self.accepted or (trade.common_id and not it.cash))
                 for it in trade.messages
             )
-            if (
-                newest.cash
-                and newest.files
-                and is_due
-                and is_alone
-                and not self.is_frozen
-            ):
+            if newest.cash and newest.files and is_due and is_alone and not self.is_frozen:
                 self.require(7, self.accepted.get(newest.reference) is newest, newest)
             for it in trade.messages:
                 it.is_seen |= bool(it.files)
@@ -507,20 +417,14 @@ class ForgetfulDay(Day):
         pending, own = self.pending(), self.live_terms()[1]
         for reference, side in pending.items():
             first = self.ids.setdefault(reference, side.instruction.trade)
-            self.require(
-                9, first == side.instruction.trade and reference not in own, reference
-            )
+            self.require(9, first == side.instruction.trade and reference not in own, reference)
             self.accepted[reference] = side
-        self.require(
-            9, len(pending) == len(self.desk.client.pending_sides(self.seller.member))
-        )
+        self.require(9, len(pending) == len(self.desk.client.pending_sides(self.seller.member)))
         for nth, trade in enumerate(self.trades):
             sides = {*pending, *own} & {it.reference for it in trade.messages}
             is_plain = nth >= known and len(trade.messages) == 1 and trade.last.files
             must_go = is_plain and not (forgets or self.is_frozen)
-            self.require(
-                9, len(sides) == 1 if must_go else len(sides) <= 1, trade, sides
-            )
+            self.require(9, len(sides) == 1 if must_go else len(sides) <= 1, trade, sides)
             for message in trade.messages:
                 message.is_seen |= bool(message.files)
         rows = self.signed()
@@ -530,25 +434,14 @@ class ForgetfulDay(Day):
     def check_changes(self, were_pending, marks_before):
         pending, own = self.live_terms()
         ended = (it for it in were_pending if it not in pending)
-        for reference in (
-            *ended,
-            *(it for it, mark in marks_before.items() if own[it] != mark),
-        ):
+        for reference in (*ended, *(it for it, mark in marks_before.items() if own[it] != mark)):
             trade = self.trade_of(reference)
             # The request may name an amendment that has come with it.
-            named = (
-                it
-                for it in trade.messages
-                if it.reference == reference or trade.common_id
-            )
+            named = (it for it in trade.messages if it.reference == reference or trade.common_id)
             requests = {it for it in named if it.files and not it.cash} - self.spent
-            is_amended = trade.common_id and any(
-                it.reference in pending for it in trade.messages
-            )
+            is_amended = trade.common_id and any(it.reference in pending for it in trade.messages)
             self.require(9, requests or is_amended, reference, "was given up unasked")
-            self.require(
-                9, marks_before.get(reference) != t.Mark.STOPPED, "a stop was lifted"
-            )
+            self.require(9, marks_before.get(reference) != t.Mark.STOPPED, "a stop was lifted")
             self.spent |= {it for it in requests if it.reference == reference}
 
 
@@ -557,25 +450,18 @@ def test_a_folder_that_is_worked_at_random_signs_only_what_is_meant(desk):  # no
         """Two days in turn have one seed. Of every four, the last two have faults."""
         day = Day(offices(desk, 2 * nth + 1, 2 * nth + 2), FIRST_SEED + nth // 2, nth)
         faults = ["expiry", *["no key", "kill"] * 4] if nth % 4 > 1 else []
-        steps = random.Random(f"{FIRST_SEED} {nth}").sample(
-            range(STEPS - 1), len(faults)
-        )
+        steps = random.Random(f"{FIRST_SEED} {nth}").sample(range(STEPS - 1), len(faults))
         for step in range(STEPS):
             day.step(faults[steps.index(step)] if step in steps else None)
         return day
 
     def play_forgetfully(nth):
-        day = ForgetfulDay(
-            offices(desk, 2 * nth + 1, 2 * nth + 2), FIRST_SEED + nth, nth
-        )
+        day = ForgetfulDay(offices(desk, 2 * nth + 1, 2 * nth + 2), FIRST_SEED + nth, nth)
         for _ in range(STEPS):
             day.step(day.chance.random() < 0.2)
         return day
 
-    with (
-        ThreadPoolExecutor(4) as threads,
-        ThreadPoolExecutor(FORGETFUL_DAYS // 3) as others,
-    ):
+    with ThreadPoolExecutor(4) as threads, ThreadPoolExecutor(FORGETFUL_DAYS // 3) as others:
         forgetful = others.map(play_forgetfully, range(12, 12 + FORGETFUL_DAYS))
         days = list(threads.map(play, range(12)))
         assert all(day.counts[9] for day in forgetful)

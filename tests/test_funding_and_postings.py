@@ -69,9 +69,7 @@ def test_trades_that_match_during_every_reading_feign_no_need(desk, lack):
         terms = (5, quantity, 0, trade := f"T{next(numbers)}@{desk.date}", desk.date)
         both = [(seller, t.Side.DELIVER, buyer), (buyer, t.Side.RECEIVE, seller)]
         sides = [
-            t.Instruction(own.member, side, own.account, other.member, *terms).dated(
-                date
-            )
+            t.Instruction(own.member, side, own.account, other.member, *terms).dated(date)
             for own, side, other in both
         ]
         desk.send(sides, seller.member, buyer.member)
@@ -86,9 +84,7 @@ def test_trades_that_match_during_every_reading_feign_no_need(desk, lack):
     purchases = []
     match(ours, theirs, 1_000, now)
     with overtaken(desk, f"/v1/accounts/{ours.account}?", buy_and_sell) as network:
-        answer = desk.json(
-            f"obligations {ours.member} --funding --until {tomorrow} {network}"
-        )
+        answer = desk.json(f"obligations {ours.member} --funding --until {tomorrow} {network}")
     [needs] = (int(it["needs"]) for it in answer["funding"])
     # If a second validator is asked for the account, a further purchase counts too.
     assert needs == lack or (needs == 0 and len(purchases) > 1)
@@ -107,18 +103,12 @@ def test_a_net_that_is_marked_and_booked_into_during_a_reading_feigns_no_need(de
     def buy_back():
         if not heights:
             desk.run(f"{mark} --withdraw")
-            desk.send(
-                [t.Book(theirs.account, ours.account, 5, 60, t.CASH, 60, date)], VENUE
-            )
-            heights.append(
-                desk.send([t.Transfer(ours.account, 0, 5, 60)], ours.member)[0].height
-            )
+            desk.send([t.Book(theirs.account, ours.account, 5, 60, t.CASH, 60, date)], VENUE)
+            heights.append(desk.send([t.Transfer(ours.account, 0, 5, 60)], ours.member)[0].height)
         return heights[0]
 
     with overtaken(desk, f"/v1/accounts/{ours.account}?", buy_back) as network:
-        answer = desk.json(
-            f"obligations {ours.member} --funding --until {date} {network}"
-        )
+        answer = desk.json(f"obligations {ours.member} --funding --until {date} {network}")
     assert {it["needs"] for it in answer["funding"]} == {"0"}
     assert not answer["exact"]
 
@@ -128,18 +118,12 @@ def test_a_statement_names_the_cash_of_a_currency_without_a_code(desk):
     desk.run(f"upkeep create-asset USDC --issuer {ISSUER} --decimals 2")
     desk.run(f"upkeep issue 90 USDC --to {buyer.account}")
     desk.run(f"upkeep issue 10 {APPLE} --to {seller.account}")
-    agree(
-        seller,
-        buyer,
-        f"10 {APPLE} --cash 89.99 --currency USDC --settle-on {in_seconds(0)}",
-    )
+    agree(seller, buyer, f"10 {APPLE} --cash 89.99 --currency USDC --settle-on {in_seconds(0)}")
     [owed] = eventually(lambda: desk.owed(seller.member, due=True))
     desk.run(f"settle {owed.id.hex()}")
     with contextlib.closing(readers.Postgres()) as postgres:
         seller.database = postgres.create()
-        _, (_, report) = seller.collect(
-            f"statements --account {seller.account} --from 2020-01-01"
-        )
+        _, (_, report) = seller.collect(f"statements --account {seller.account} --from 2020-01-01")
     shares, coins = (it.tx[-1].tx_dtls for it in report.fin_instrm_dtls)
     assert (shares.pmt.value, shares.tx_addtl_dtls) == ("APMT", "CRDT 89.99 USDC")
     assert coins.tx_addtl_dtls is None

@@ -15,9 +15,7 @@ from test_folder_corrections import Sale, desk, pair  # noqa: F401
 from test_old_journals import old_release  # noqa: F401
 
 DAY_MS = 86_400_000
-MIDNIGHT = (
-    datetime.date.fromisoformat(TODAY) - datetime.date(1970, 1, 1)
-).days * DAY_MS
+MIDNIGHT = (datetime.date.fromisoformat(TODAY) - datetime.date(1970, 1, 1)).days * DAY_MS
 
 
 class Folder:
@@ -92,9 +90,7 @@ def test_doubt_outlasts_a_first_run_that_fails_otherwise(folder, mistake, tmp_pa
     seller = Sale(*folder.pair).seller
     folder.forget()
     (tmp_path / "names.csv").write_text("kind,name,ledger\naccount,OTHER,1\n")
-    seller.send(
-        folder.desk.key(0) if mistake == "key" else f"--names {tmp_path}/names.csv", 3
-    )
+    seller.send(folder.desk.key(0) if mistake == "key" else f"--names {tmp_path}/names.csv", 3)
     seller.cancel("A", "DELI")
     folder.sell("B", cash=89, link="A")
     for options in "", "--again", "--again --uncorrected":
@@ -107,10 +103,7 @@ def test_a_new_identical_trade_is_not_taken_for_an_old_one(folder):
     folder.forget()
     folder.sell("T10")
     for options, result in ("", "refused"), ("--again --uncorrected", "pending"):
-        assert folder.seller.send(options, 3) == {
-            "T9": "duplicate_instruction",
-            "T10": result,
-        }
+        assert folder.seller.send(options, 3) == {"T9": "duplicate_instruction", "T10": result}
     folder.expect("T10", "T9")
     folder.seller.cancel("T10", "DELI")
     folder.seller.send(status=3)
@@ -165,10 +158,7 @@ def test_an_old_journal_does_not_repeat_a_withdrawn_request(pair):  # noqa: F811
         "ask withdraw",
         "stop",
         "",
-        pytest.param(
-            "ask",
-            marks=pytest.mark.xfail(strict=True, raises=KnownIssue, reason="FI96"),
-        ),
+        pytest.param("ask", marks=pytest.mark.xfail(strict=True, raises=KnownIssue, reason="FI96")),
     ],
 )
 def test_nor_does_it_repeat_a_later_request(pair, before):  # noqa: F811
@@ -214,9 +204,7 @@ def test_a_foreign_side_does_not_use_up_its_counterpartys_number(folder):
 def move_the_trade_date(office, file, days):
     path, element = office.inbox / f"{file}.xml", ">{}</Dt></Dt></TradDt>"
     day = datetime.date.fromisoformat(TODAY) + datetime.timedelta(days)
-    path.write_text(
-        path.read_text().replace(element.format(TODAY), element.format(day))
-    )
+    path.write_text(path.read_text().replace(element.format(TODAY), element.format(day)))
 
 
 def test_no_instruction_goes_before_the_eve_of_its_trade_date(pair):  # noqa: F811
@@ -264,9 +252,7 @@ def test_nor_does_a_side_with_the_validity_of_a_message(pair):  # noqa: F811
     seller, buyer = pair
     date = MIDNIGHT + 7 * DAY_MS
     terms = 5, 1, 0, f"X@{date}", date + 28 * DAY_MS
-    side = t.Instruction(
-        seller.member, t.Side.DELIVER, seller.account, buyer.member, *terms
-    )
+    side = t.Instruction(seller.member, t.Side.DELIVER, seller.account, buyer.member, *terms)
     seller.desk.send([side.dated(date)], seller.member)
     sell(*pair, "N")
     if "that this journal lacks" in seller.desk.complaint(seller.sending, 3):
@@ -286,9 +272,7 @@ def test_a_rejected_file_is_not_sent_because_the_journal_is_lost(pair):  # noqa:
 
 
 @pytest.mark.xfail(strict=True, raises=KnownIssue, reason="FI88")
-def test_what_the_last_release_sent_days_ahead_is_found(
-    old_release, tmp_path, monkeypatch
-):  # noqa: F811
+def test_what_the_last_release_sent_days_ahead_is_found(old_release, tmp_path, monkeypatch):  # noqa: F811
     clock, source = tmp_path / "clock.so", ROOT / "tests/old-network/clock.c"
     subprocess.run(["cc", "-shared", "-fPIC", "-o", clock, source, "-ldl"], check=True)
     monkeypatch.setenv("LD_PRELOAD", str(clock))

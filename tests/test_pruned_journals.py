@@ -10,7 +10,7 @@ import pytest
 import tallyrun as t
 from desk import ISSUER, open_desk
 from devnet import eventually
-from folders import freeze, match, offices, sell
+from folders import freeze, match, offices
 from iso import APPLE, TODAY
 from known_issue import KnownIssue
 from test_folder_corrections import Sale
@@ -126,10 +126,7 @@ def begun(tmp_path_factory):
     with open_desk(tmp_path_factory.mktemp("network"), "--no-settler") as desk:
         desk.run(f"upkeep create-asset {APPLE} --issuer {ISSUER}")
         sellers = dict(zip(STORIES, itertools.count(1, 2)))
-        begun = {
-            it: it(Folder(offices(desk, id, id + 1), False))
-            for it, id in sellers.items()
-        }
+        begun = {it: it(Folder(offices(desk, id, id + 1), False)) for it, id in sellers.items()}
         for story in begun.values():
             next(story)
         payment = t.Transfer(0, 100, t.CASH, 1)
@@ -143,9 +140,7 @@ def begun(tmp_path_factory):
 
         def is_pruned():
             desk.send([payment] * 8_000, 0)
-            return not any(
-                serves(desk, it, path) for it in range(4) for path in last_notices
-            )
+            return not any(serves(desk, it, path) for it in range(4) for path in last_notices)
 
         eventually(is_pruned)
         # Pruning must not overtake a run, which is FI85.
@@ -154,11 +149,7 @@ def begun(tmp_path_factory):
 
 
 def case(story, issue):
-    marks = (
-        [pytest.mark.xfail(strict=True, raises=KnownIssue, reason=issue)]
-        if issue
-        else []
-    )
+    marks = [pytest.mark.xfail(strict=True, raises=KnownIssue, reason=issue)] if issue else []
     return pytest.param(story, marks=marks)
 
 

@@ -30,17 +30,11 @@ class Payroll:
     def write(self, name, amounts=(1, 2, 3), end="\n"):
         rows = (f"transfer,1,{self.payee},USD,{it}.00" for it in amounts)
         (self.folder / name).parent.mkdir(exist_ok=True)
-        (self.folder / name).write_text(
-            end.join(["kind,from,to,asset,quantity", *rows, ""])
-        )
+        (self.folder / name).write_text(end.join(["kind,from,to,asset,quantity", *rows, ""]))
         return f"submit {self.folder / name}"
 
     def paid(self):
-        return int(
-            self.desk.json(f"account {self.payee}")["account"]["holdings"][t.CASH][
-                "amount"
-            ]
-        )
+        return int(self.desk.json(f"account {self.payee}")["account"]["holdings"][t.CASH]["amount"])
 
     def change_machines(self):
         shutil.rmtree(self.desk.network.folder / "tallyrun")
@@ -77,35 +71,24 @@ def test_a_renamed_file_is_known_by_the_journal_beside_it(desk, payroll):
 
 def test_of_copies_that_are_submitted_at_once_one_is_paid(desk, payroll):
     copies = [payroll.write(f"{it}/day.csv") for it in range(6)]
-    runs = [
-        desk.start(it, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
-        for it in copies
-    ]
+    runs = [desk.start(it, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) for it in copies]
     assert sorted(it.wait() for it in runs) == [0, 1, 1, 1, 1, 1]
     for copy, run in zip(copies, runs, strict=True):
         desk.run(copy, [run.returncode])
     assert payroll.paid() == 6_00
 
 
-@pytest.mark.parametrize(
-    ("first", "second"), [((1, 2), (1, 2, 3)), ((1, 2, 3), (1, 2))]
-)
+@pytest.mark.parametrize(("first", "second"), [((1, 2), (1, 2, 3)), ((1, 2, 3), (1, 2))])
 @pytest.mark.parametrize("is_old", [False, True])
-def test_a_cut_file_and_the_whole_one_pay_no_row_twice(
-    request, payroll, first, second, is_old
-):
+def test_a_cut_file_and_the_whole_one_pay_no_row_twice(request, payroll, first, second, is_old):
     desk = payroll.desk
-    with (
-        request.getfixturevalue("old_release")() if is_old else contextlib.nullcontext()
-    ):
+    with request.getfixturevalue("old_release")() if is_old else contextlib.nullcontext():
         desk.run(payroll.write("first.csv", first))
     assert "first.csv" in desk.complaint(payroll.write("second.csv", second))
     assert payroll.paid() == 100 * sum(first)
 
 
-def test_a_file_that_is_moved_with_its_journal_before_it_has_signed_is_no_copy(
-    desk, payroll
-):
+def test_a_file_that_is_moved_with_its_journal_before_it_has_signed_is_no_copy(desk, payroll):
     desk.key(1)
     desk.run(f"{payroll.write('new/day.csv')} --reader 1.key --key absent.key", [1])
     moved = (payroll.folder / "new").rename(payroll.folder / "retry")

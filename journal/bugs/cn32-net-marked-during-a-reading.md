@@ -8,6 +8,6 @@ State: fixed
 
 **Cause.** Only the growth up to an obligation's first notice was counted, so a notice hid the second list.
 
-**Fix.** Each notice, and the second list, is compared with the sight before it. The growth counts for the accounts that were read in between.
+**Fix.** Each notice, and the second list, is compared with the sight before it. The growth counts for the accounts that were read in between. The member's page had the same mistake.
 
-**Test.** `test_a_net_that_is_marked_and_booked_into_during_a_reading_feigns_no_need` in `tests/test_funding_and_postings.py`. It fails without the fix.
+**Test.** `test_a_net_that_is_marked_and_booked_into_during_a_reading_feigns_no_need` in `tests/test_funding_and_postings.py`, and for the page `test_nor_does_a_net_that_is_marked_and_booked_into_meanwhile`. Both fail without the fix.

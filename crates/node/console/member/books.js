@@ -31,8 +31,8 @@ export class Books {
   #accounts = new Map();
   /** By obligation and then by height, what remained of it after each notice since the lists' reading began. */
   #changes = new Map();
-  /** By obligation, the first event among those. */
-  #firstEvents = new Map();
+  /** By obligation, the events of those, oldest first. */
+  #events = new Map();
   #nextNotice;
   #listedIds;
 
@@ -84,22 +84,22 @@ export class Books {
     for (const { change, obligation } of events.flatMap(({ what }) => what.obligation ?? [])) {
       if (!this.#changes.has(obligation.id)) {
         this.#changes.set(obligation.id, new Map());
-        this.#firstEvents.set(obligation.id, { change, obligation, height });
+        this.#events.set(obligation.id, []);
       }
+      this.#events.get(obligation.id).push({ change, obligation, height });
       this.#changes.get(obligation.id).set(height, ends(change, obligation) ? null : obligation);
     }
   }
 
-  /**
-   * Each obligation as it was next seen after the list: in a notice, which has a height, or else in a second list.
-   * One whose first notice is of a settlement was due already and could not grow, so it is left out.
-   */
+  /** By obligation, each sight of it after the list: in the notices, which have heights, and then in a second list. */
   async readLater() {
     const again = await obligationsOf(this.member);
     await this.#readChanges();
-    const noticed = [...this.#firstEvents.values()].filter(({ change }) => change !== "settled");
-    const others = again.filter(({ obligation }) => !this.hasChanged(obligation));
-    return [...noticed, ...others.map(({ obligation }) => ({ obligation, height: Infinity }))];
+    const sights = new Map(this.#events);
+    for (const { obligation } of again) {
+      sights.set(obligation.id, [...(sights.get(obligation.id) ?? []), { obligation, height: Infinity }]);
+    }
+    return sights;
   }
 
   hasChanged({ id }) {

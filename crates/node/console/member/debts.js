@@ -67,15 +67,22 @@ export async function fundingNeeds(end, books) {
  * By account and asset, this is what such trades bring, without what they take.
  */
 async function possibleCover(listed, isSummed, books) {
-  const first = new Map(listed.map((obligation) => [obligation.id, gains(obligation)]));
+  const first = new Map(listed.map((obligation) => [obligation.id, obligation]));
   const cover = new Map();
-  for (const { obligation, height } of await books.readLater()) {
-    if (!isSummed(obligation)) continue;
-    const undone = (first.get(obligation.id) ?? []).map((it) => ({ ...it, gain: -it.gain }));
+  for (const [id, sights] of await books.readLater()) {
+    const known = first.get(id) ?? sights[0].obligation;
+    if (!isSummed(known)) continue;
     const growth = new Map();
-    for (const { side, asset, gain } of [...undone, ...gains(obligation)]) {
-      const key = `${side.account} ${asset}`;
-      if (height > books.account(side.account)?.height) growth.set(key, (growth.get(key) ?? 0n) + gain);
+    for (const account of new Set([known.low.account, known.high.account])) {
+      const next = sights.find(({ height }) => height > books.account(account)?.height);
+      // One that settles was due when it was last seen, and could not grow.
+      if (!next || next.change === "settled") continue;
+      const before = books.whenRead(known, account);
+      const undone = before ? gains(before).map((it) => ({ ...it, gain: -it.gain })) : [];
+      for (const { side, asset, gain } of [...undone, ...gains(next.obligation)]) {
+        const key = `${account} ${asset}`;
+        if (side.account === account) growth.set(key, (growth.get(key) ?? 0n) + gain);
+      }
     }
     for (const [key, gain] of growth) {
       if (gain !== 0n) cover.set(key, (cover.get(key) ?? 0n) + (gain > 0n ? gain : 0n));
