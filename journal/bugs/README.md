@@ -510,6 +510,7 @@ The letters of these ids name the part that was being tested.
 | [RE20](re20-pruned-ending.md) | An end that all have pruned is answered as not yet known | open |
 | [RE21](re21-refused-for-good-and-served.md) | A height in a gap is refused for good, and then served | open |
 | [RE22](re22-healthy-after-a-pause.md) | After a pause, a validator is healthy for a moment while far behind | open |
+| [RE23](re23-late-beside-many-expired.md) | Beside 30,000 expired envelopes, a client's new payments commit late | open |
 | [S1](s1-one-liar-frees-a-gain.md) | one validator's false list made the settler pay a gain before its loss | fixed |
 | [S4](s4-a-lie-is-never-corrected.md) | one false list kept a funded trade from settling | fixed |
 | [S5](s5-java-retry-of-a-book.md) | Java's `Outbox` refuses the retry of a booking whose date has microseconds | fixed |
