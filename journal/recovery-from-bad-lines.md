@@ -47,3 +47,19 @@ A full line that also reorders by 100 ms is used by only 4% while that lasts, wi
 
 On four cores no row meets all limits, and runs differ by more than the rows do. The chosen one may cost a tenth of the throughput there. It has the shortest gaps, and keeps a guard against others' full lines.
 A refused hold that closes nothing for leads left TCP 0.11 in a smaller scenario, against 0.18 before and 0.17 as chosen. `narrow-one-uplink` meets its limits, but TCP's share was 0.31, against 0.53.
+
+## At full size
+
+These ran in turns on a quiet machine, with the seeds 7109001 to 7109003, on 16 cores each, and `restart-all` on 32. Bold misses a limit. The host was noisy in the third turn, and the emulator fell behind in five of the six runs of `bad-day`.
+
+| | 74a70c5 | 6b90864 |
+|---|---|---|
+| `bad-day`: recovery, s | **6.0**, 3.6, 4.6 | 3.6, 3.8, 3.6 |
+| `narrow-uplink`: longest gap, s | **3.1**, 2.5, **3.03** | 2.4, **3.4**, **3.5** |
+| tx/s while narrow | 6,317; **5,715**; 6,789 | 6,330; **5,739**; 6,255 |
+| The worst member's p99 afterwards, s | **2.3**, 1.5, 1.6 | 1.1, 1.3, 1.2 |
+| TCP's share | 0.33, 0.26, 0.30 | 0.33, 0.27, 0.33 |
+| `narrow-one-uplink` | Meets all limits | Meets all limits |
+| `restart-all --validators 100`: the slower recovery, s | **6.4**, **6.1**, **8.3** | **6.8**, **7.2**, **7.0** |
+
+In `narrow-uplink`, 26% more transactions were refused at least once. In `bad-day`, peak memory rose by 3 to 13%.

@@ -32,13 +32,13 @@ This page has how far each got, what the fixes cost, and the leads that nobody h
 | The container, the manifest, upgrades and clocks | OP20 to OP22, ST40 | 39 losses of two or three disks, 40 false jumps, and 138 steps between releases |
 | The rule for lost journals | FI81 to FI94, CN32 | 1,449 trades that matched once, through 558 kills and 130 lost or old journals |
 | The last fixes of the settler, the export and Java | Regressions for which the fixes of LE20, LE21, LE30, LE31, EX38, EX51 and CL50 were undone, and EX52 | Twelve stops with a recovery key, and five migrations beside readers |
-| The last fixes of the validator | A dropped payment and a false `FORKED`, for which [RE15's fix](bugs/re15-restart-in-a-long-stall.md) and [a part of CO20's](bugs/co20-runbook-discards-the-chosen-chain.md) were undone | |
+| The last fixes of the validator | A dropped payment and a false `FORKED`, for which [RE15's fix](bugs/re15-restart-in-a-long-stall.md) and [a part of CO20's](bugs/co20-runbook-discards-the-chosen-chain.md) were undone | 175 faults under load, and 14 runs of the runbook with `choose-chain` |
 
 The readers judged some changed tests to be weaker. Two tests of clocks wait longer for a true correction, as the new rule does.
 EX50's test allows deadlocks among readers, which its script did not. FI70's no longer checks delivery, and FI73's lacks the case with a `CmonId`.
 The outside check does not record a refusal after which a member calls again, and `healing_ms` leaves out faults across machines.
 
-Nobody else has yet tried the fixes of OP22, CL12 to CL15, FI40 and CN12, or those of CO21, CL30, CL32 to CL36, FI56 and CN30. Nearly each tester of fixes found a bug that one had brought.
+Nobody else has yet tried the fixes of OP22, FI81 to FI92, CN32, CL12 to CL15, FI40 and CN12, or those of CO21, CL30, CL32 to CL36, FI56 and CN30. Nearly each tester of fixes found a bug that one had brought.
 
 ## What the fixes cost
 
@@ -77,6 +77,8 @@ All come from reading, or were seen once.
 | | A liar's empty page counts towards the furthest honest one, so f+1 may be slow to agree on a long and busy list (`tally.rs`) |
 | | A follower checks an envelope's id but not its signatures, so a liar may hand it spoilt ones (`page.rs`) |
 | | `sign` does not check a draft's stop for other trades in the net |
+| Links | On a narrow line with loss that comes and goes, a third fewer blocks were certified after the fixes of RC2 and RC5, in two runs on a busy machine |
+| Snapshots | A liar that offers in alternate rounds may keep resetting the patience with a lone, slow source |
 | Operators | The runbook's `AHEAD=` takes the first row of `status`, and was once 2,975 s too small beside a validator that had just been wiped |
 | | On Kubernetes a lost volume takes `balances.csv` with it, and the pod `tallyrun-files` does not mount the volume of proofs |
 | Settler | On a full core it once stood still for 7 s, and left 23 funded trades. That seed was clean twice on four cores |
