@@ -78,7 +78,12 @@ def test_copies_from_before_an_epochs_end_are_refused_and_all_go_on_from_later_o
 def test_results_beyond_the_chain_or_a_start_that_never_ended_make_no_backup(desk):
     network, home = desk.network, desk.network.folder / "validator-0"
     back_up(desk, 0)
-    desk.run(f"transfer 1 USD --from 0 --to 1 {desk.key(0)}")
+    paid = desk.json(f"transfer 1 USD --from 0 --to 1 {desk.key(0)}")
+    eventually(lambda: status(desk, 0)["executed"] > paid["height"])
+    # Results reach their file some time later, and a kill loses those that have not.
+    log = max(home.glob("data/results/*.log"))
+    written = log.stat().st_size
+    eventually(lambda: log.stat().st_size > written)
     for validator in range(4):
         network.kill(validator)
     shutil.rmtree(home / "copy/results")

@@ -265,6 +265,7 @@ The table has the worst first. The number in an id only counts, and its letter s
 | [O40](o40-the-checks-own-delays.md) | The check from outside blamed a validator for its own delays | fixed |
 | [F6](f6-kind-figures.md) | Three of the lab's checks were kinder than their names | fixed |
 | [F7](f7-two-logins-to-softhsm.md) | A test failed by chance when two processes logged in to SoftHSM at once | fixed |
+| [F8](f8-results-not-yet-written.md) | A test of backups failed when results had not yet reached their file | fixed |
 | [K20](k20-slow-results.md) | Results take more than 2 s while a third are silent or lie | **open** |
 
 ## Found in release 0.4.0, and in its fixes
