@@ -266,6 +266,10 @@ The table has the worst first. The number in an id only counts, and its letter s
 | [F6](f6-kind-figures.md) | Three of the lab's checks were kinder than their names | fixed |
 | [F7](f7-two-logins-to-softhsm.md) | A test failed by chance when two processes logged in to SoftHSM at once | fixed |
 | [F8](f8-results-not-yet-written.md) | A test of backups failed when results had not yet reached their file | fixed |
+| [F9](f9-ci-ran-out-of-disk.md) | CI ran out of disk | fixed |
+| [U15](u15-no-proof-on-few-cores.md) | On few cores, accepted envelopes were left without a proof | **open** |
+| [U16](u16-three-did-not-catch-up.md) | In `national`, three validators did not catch up | **open** |
+| [U17](u17-unanswered-on-full-cores.md) | On full cores, a healthy validator can leave a request unanswered | **open** |
 | [K20](k20-slow-results.md) | Results take more than 2 s while a third are silent or lie | **open** |
 
 ## Found in release 0.4.0, and in its fixes

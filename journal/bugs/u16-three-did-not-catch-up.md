@@ -1,0 +1,11 @@
+# U16: in `national`, three validators did not catch up
+
+State: open
+
+**Who found it.** The authors, with the lab on 100 machines.
+
+**How it showed.** The [run of release 0.4.0](../separate-machines.md#the-releases-figures), with the seed 1799452201, ended with three validators behind.
+
+**Cause.** Not traced: the records of eleven machines are missing. [U18](u18-liars-share-the-budget-for-history.md)'s budget for history is one candidate.
+
+**Test.** None. It has shown only on 100 machines, and has not been run again.
