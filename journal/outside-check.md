@@ -34,7 +34,7 @@ These are the old seeds on 8d4a58a3. Times are in seconds, with a sound quorum. 
 
 - **U17.** No request went unanswered in any run on four cores. The 36 are real: all fell in four seconds in which four validators had one core, which was full. 100 validators were not tried.
 - **The answers without a proof** were all `unknown`, and all came between an epoch's last block and the next one's first certificate, which took 0.1 to 1.0 s. A validator states an expiry only
-  by a block of its present epoch (`fate_without_place`), and does not wait for one. So retention is not the cause, and a client must ask again. The rule is unchanged, and fails with `--churn`.
+  by a block of its present epoch (`fate_without_place`), and does not wait for one. So retention is not the cause, and a client must ask again. That was [RE24](bugs/re24-unknown-between-epochs.md).
 - **The funded trades** are not traced. After a set was refused as `unauthorized`, their settler got nothing more into a block for the last 7 s of the load, on a core that was 96% busy.
 
 ## The twelfth run

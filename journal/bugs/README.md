@@ -266,6 +266,7 @@ The table has the worst first. The number in an id only counts, and its letter s
 | [F6](f6-kind-figures.md) | Three of the lab's checks were kinder than their names | fixed |
 | [F7](f7-two-logins-to-softhsm.md) | A test failed by chance when two processes logged in to SoftHSM at once | fixed |
 | [F8](f8-results-not-yet-written.md) | A test of backups failed when results had not yet reached their file | fixed |
+| [RE24](re24-unknown-between-epochs.md) | Between two epochs, an expired envelope was called unknown | fixed |
 | [F9](f9-ci-ran-out-of-disk.md) | CI ran out of disk | fixed |
 | [U15](u15-no-proof-on-few-cores.md) | On few cores, accepted envelopes were left without a proof | **open** |
 | [U16](u16-three-did-not-catch-up.md) | In `national`, three validators did not catch up | **open** |

@@ -14,8 +14,8 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::histogram::Histogram;
 use tallyrun_protocol::{
     BlockResults, CertifiedNotice, CertifiedResult, Checkpoint, CheckpointProof, Digest,
-    EnvelopeResult, Height, Notice, PartyId, StateCertificate, Timestamp, api::Receipt, merkle,
-    skip_list, timing::KEPT_BLOCKS,
+    EnvelopeResult, Epoch, Height, Notice, PartyId, StateCertificate, Timestamp, api::Receipt,
+    merkle, skip_list, timing::KEPT_BLOCKS,
 };
 use tokio::sync::{SetOnce, watch};
 
@@ -158,6 +158,7 @@ pub(crate) struct Progress {
     /// The highest executed height that a certificate has matched.
     pub certified: Height,
     pub certified_time: Timestamp,
+    pub certified_epoch: Epoch,
     /// Its state is not the certified one, or it knows of a fork.
     pub diverged: bool,
     pub fork: Option<Fork>,
@@ -331,6 +332,7 @@ impl Certification {
         window.proven = at + 1;
         self.progress.send_modify(|progress| {
             (progress.certified, progress.certified_time) = (certified.height, certified.time);
+            progress.certified_epoch = certified.epoch;
         });
     }
 }
