@@ -146,12 +146,23 @@ def test_a_survivor_that_has_met_a_second_chain_goes_on_with_its_own_once_that_i
     network.start(survivor)
     home = network.folder / "validator-3"
     check = [TALLYRUN, "audit", "--backup", home / "data", "--config", home / "config.toml"]
+
+    def sees_the_fork():
+        return any(home.glob("data/FORKED-rival-*"))
+
     # It stores the other chain's QC, or sees the fork if that chain is the longer one by now.
-    eventually(lambda: any(home.glob("data/FORKED-rival-*")) or subprocess.call(check) == 1)
+    eventually(
+        lambda: (
+            sees_the_fork() or b"does not hold" in subprocess.run(check, capture_output=True).stderr
+        )
+    )
 
     for validator in 1, 2, survivor:
         network.kill(validator)
-    assert desk.json("choose-chain --config validator-3/config.toml")["height"] >= paid["height"]
+    saw_the_fork = sees_the_fork()
+    choice = desk.json("choose-chain --config validator-3/config.toml")
+    assert choice["height"] >= paid["height"]
+    assert saw_the_fork or choice["has_forgotten"]
     for validator in others:
         restore(desk, validator)
     network.start(survivor)

@@ -282,10 +282,11 @@ def test_a_lookup_follows_the_ledger_through_an_outage(desk, page):
 
 
 def test_no_chart_has_a_line_through_the_time_in_which_the_validator_was_dead(desk, page):
-    page.goto(desk.network.urls[3])
+    page.goto(desk.network.urls[1])
     lines = page.locator("#throughput polyline")
     expect(lines.first).to_be_attached()
-    restart(desk, 3)
+    # The page notices by a counter that falls, so this must be one that has run for a while.
+    restart(desk, 1)
     expect(lines.nth(1)).to_be_attached()
 
 

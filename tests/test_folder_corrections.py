@@ -81,6 +81,16 @@ def test_a_matched_trade_is_corrected_only_once_all_of_it_is_cancelled(pair, sto
         assert pending(seller) == ([] if refusal else ["B"])
 
 
+def test_after_a_withdrawn_stop_a_request_goes_from_a_second_file(pair):
+    seller, sale = pair[0], Sale(*pair)
+    sale.do("stop")
+    sale.do("withdraw")
+    seller.cancel("A", "DELI")
+    assert "has been withdrawn" in sale.desk.complaint(seller.sending, 3)
+    seller.cancel("A", "DELI", file="second")
+    assert seller.send(status=3)["second"] == "pending"
+
+
 def test_a_correction_that_came_with_its_request_goes_once_that_is_granted(pair):
     seller, sale = pair[0], Sale(*pair)
     sell(*pair, "B", cash=89, link="A")
