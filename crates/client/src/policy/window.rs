@@ -17,6 +17,8 @@ const SHORTEST_STEP_MS: u64 = 100;
 const LONGEST_STEP_MS: u64 = 1_000;
 /// The window's unit is one for each so many envelopes that the validator was leading when it refused.
 const LED_PER_UNIT: u64 = 32;
+/// The first in line looks for room five times in this, if it stays that long.
+const UNCLAIMED_MS: u64 = 100;
 
 pub(super) struct Window {
     /// When it may open, and once it has, when it did.
@@ -51,6 +53,12 @@ impl Window {
             steps => 2_u64.saturating_pow(steps).saturating_mul(self.unit),
         };
         size.saturating_sub(self.sent)
+    }
+
+    /// Whether it has long been open for one envelope, and the first in line has not come for that. If envelopes
+    /// leave the line fast, as they expire or their calls end, none is the first for long enough to look.
+    pub(super) fn is_unclaimed(&self, first_looked: u64, now: u64) -> bool {
+        self.sent == 0 && now >= self.opens.max(first_looked) + UNCLAIMED_MS
     }
 
     pub(super) fn send(&mut self, now: u64) {

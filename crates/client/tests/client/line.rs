@@ -1,5 +1,7 @@
 //! The order in which envelopes get the little room that full validators have.
 
+use std::collections::VecDeque;
+
 use tallyrun_client::policy::{Delivery, Period, Reply, Role, Roster, Terms};
 use tallyrun_protocol::{
     Content, Digest, Entry, Envelope, Instruction, PartyId, Timestamp, Transaction,
@@ -156,4 +158,40 @@ fn a_second_side_that_is_valid_for_long_is_not_skipped_for_a_date_that_has_passe
     assert_eq!(period(time.0 - 10_000, time + Timestamp::DAY_MS), None);
     assert!(period(time.0 - 10_000, time + 8_000).is_some());
     assert!(period(time.0 + 8_000, time + Timestamp::DAY_MS).is_some());
+}
+
+/// Each looks for room only at its deadline, and leaves the line when it expires or its call ends, which here is
+/// before it could look as the first.
+#[test]
+fn a_line_whose_front_keeps_leaving_moves_soon_after_the_window_has_opened() {
+    const OPENS: u64 = 15_000;
+    for (per_second, stay_ms) in [(100, 10_000), (600, 10_000), (600, 3_000), (3_000, 5_000)] {
+        let mut roster = Roster::new(0, [0]);
+        let terms =
+            Terms { bytes: 500, max_faulty: 0, expires: 60_000, gives_up: u64::MAX, lot: 0 };
+        let mut refused = Delivery::new(terms, &mut roster, 0);
+        let attempt = refused.poll(&mut roster, 0)[0];
+        let refusal =
+            Problem { code: Code::NoQuorum, message: String::new(), retry_after_ms: Some(OPENS) };
+        refused.replied(&mut roster, attempt, Reply::Refused(refusal), 0);
+
+        let mut line = VecDeque::from([(stay_ms, refused)]);
+        let mut sent = Vec::new();
+        for now in 1..OPENS + 1_500 {
+            for _ in (now - 1) * per_second / 1_000..now * per_second / 1_000 {
+                line.push_back((now + stay_ms, Delivery::new(terms, &mut roster, now)));
+            }
+            while line[0].0 <= now {
+                line.pop_front().unwrap().1.close(&mut roster);
+            }
+            for (_, delivery) in line.iter_mut().filter(|(_, it)| it.deadline() <= now) {
+                sent.extend(delivery.poll(&mut roster, now).iter().map(|_| now));
+            }
+        }
+        let case = format!("{per_second} a second for {stay_ms} ms each");
+        let first = sent.first().unwrap_or_else(|| panic!("none was sent of {case}"));
+        assert!((OPENS..OPENS + 200).contains(first), "the first of {case} left at {first}");
+        assert!(sent[1] >= first + 100, "the window opens for one");
+        assert!(sent.len() > 500, "only {} were sent of {case}", sent.len());
+    }
 }
