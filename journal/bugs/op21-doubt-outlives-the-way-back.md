@@ -11,4 +11,4 @@ State: fixed
 **Fix.** The runbook for the way back deletes that file once the validator is healthy. The validator cannot drop the note by itself:
 recent blocks beside it are just what a peer can give to one that is rightly in doubt.
 
-**Test.** None in CI. The tester's reproduction passes with that step.
+**Test.** `test_the_runbook_leaves_no_doubt_of_a_first_upgrade_to_the_second` takes that step from the runbook, and fails without it. It writes the note of a stop of two hours itself.
