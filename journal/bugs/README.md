@@ -496,6 +496,7 @@ The letters of these ids name the part that was being tested.
 | [OP20](op20-seats-that-have-left.md) | A validator that had left counted as down for ever | fixed |
 | [OP21](op21-doubt-outlives-the-way-back.md) | A doubt from a first upgrade stopped the second | fixed |
 | [OP22](op22-offset-in-a-glitch.md) | `set-clock` during a glitch of the clocks stopped payments afterwards | fixed |
+| [OP23](op23-correction-of-all-clocks.md) | A true correction of all clocks stops payments for as long as it is large | open |
 | [PR1](pr1-lost-checkpoint.md) | one skipped checkpoint made an epoch's earlier results unprovable | fixed |
 | [RE1](re1-latest.md) | After a restart, `/v1/latest` lacks the latest transactions | fixed |
 | [RE2](re2-read-in-a-stall.md) | With `execute_on = "commit"`, reads can fail during a stall | fixed |
@@ -516,7 +517,7 @@ The letters of these ids name the part that was being tested.
 | [RE20](re20-pruned-ending.md) | An end that all have pruned is answered as not yet known | open |
 | [RE21](re21-refused-for-good-and-served.md) | A height in a gap is refused for good, and then served | open |
 | [RE22](re22-healthy-after-a-pause.md) | After a pause, a validator is healthy for a moment while far behind | open |
-| [RE23](re23-late-beside-many-expired.md) | Beside 30,000 expired envelopes, a client's new payments commit late | open |
+| [RE23](re23-late-beside-many-expired.md) | A client's line stood still while its front kept expiring | fixed |
 | [S1](s1-one-liar-frees-a-gain.md) | one validator's false list made the settler pay a gain before its loss | fixed |
 | [S4](s4-a-lie-is-never-corrected.md) | one false list kept a funded trade from settling | fixed |
 | [S5](s5-java-retry-of-a-book.md) | Java's `Outbox` refuses the retry of a booking whose date has microseconds | fixed |

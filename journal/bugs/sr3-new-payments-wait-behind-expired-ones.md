@@ -14,7 +14,7 @@ State: fixed
 
 **Test.** `expired_envelopes_leave_their_turns_to_new_ones`.
 
-**Cost.** None. [RE23](re23-late-beside-many-expired.md) is what is left.
+**Cost.** None. [RE23](re23-late-beside-many-expired.md) was a second cause.
 
 **A second delay of a backlog.** If an epoch ended while a group's reports were on their way, each stale one was asked about alone, after 250 ms. That made 64 s for a group. Now the group is asked about again as one. The test is
 `a_group_of_reports_that_an_epochs_end_has_overtaken_is_asked_for_again_as_a_group`.

@@ -19,6 +19,6 @@ A wait ends, and an early payment cannot be taken back.
 **Tests.** `block_time_is_right_although_all_clocks_were_minutes_fast_for_seconds`, `a_jump_of_minutes_is_believed_once_it_has_lasted_nearly_as_long` and the new case of `a_step_back_is_no_evidence_for_a_jump_ahead` fail without the fix.
 Four tests demanded that a jump of a minute or more be believed after 3 s, and now make one of at most 30 s: `a_small_jump_is_believed_once_it_has_lasted_three_seconds`, the lab's `a_step_of_the_clock_reaches_a_validator_...`, and the two of `clocks` with a short limit.
 
-**Cost.** After a true correction of a quorum's clocks by over 30 s, payments can be refused with `clock` for about as long, which is beyond P4's 5 s.
+**Cost.** After a true correction of a quorum's clocks by over 30 s, payments can be refused with `clock` for about as long, which is beyond P4's 5 s. That is [OP23](op23-correction-of-all-clocks.md).
 
 **What is left.** Machines that boot during the glitch have no other time. A source that climbs by 30 s every 3 s is followed.
