@@ -10,4 +10,4 @@ State: fixed
 
 **Fix.** The pause is Δ, as for the other overload. Clients now offer more holds in vain on full lines, and a validator of 0.4.0 still asks for 5 s. [The options and their numbers](../recovery-from-bad-lines.md).
 
-**Test.** `a_hold_that_is_refused_for_a_full_line_keeps_no_client_away_for_long`, and the scenario `loss-50`.
+**Test.** `a_hold_that_is_refused_for_a_full_line_keeps_no_client_away_for_long`, which fails without the fix, and the scenario `loss-50`.

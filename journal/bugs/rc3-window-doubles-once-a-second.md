@@ -10,4 +10,4 @@ State: fixed
 
 **Fix.** Only a lead's refusal is timed. Otherwise the step is the measured round trip. [The options and their numbers](../recovery-from-bad-lines.md).
 
-**Tests.** Two cases in the transcript `window.txt`, and the scenario `loss-50-half`.
+**Tests.** Two cases in the transcript `window.txt`, which both fail without the fix, and the scenario `loss-50-half`.

@@ -10,4 +10,4 @@ State: fixed
 
 **Fix.** That bound is there for results that stay away. So it applies only while some of the lane's work has waited for over 8Δ. [The options and their numbers](../recovery-from-bad-lines.md).
 
-**Test.** `a_stall_narrows_the_window_only_until_the_work_that_it_held_up_has_its_results`, and the scenario `pause-address`.
+**Test.** `a_stall_narrows_the_window_only_until_the_work_that_it_held_up_has_its_results`, which fails without the fix, and the scenario `pause-address`.
