@@ -10,6 +10,7 @@ use tallyrun_protocol::{
     api::{Fate, PendingInstruction, Receipt, Status, Whose},
     codec, development, results_tree,
 };
+use tokio::time::Instant;
 
 use crate::{
     chain::Chain,
@@ -223,6 +224,22 @@ async fn observers_and_validators_that_have_gone_do_not_count_among_those_that_a
     for (gone, by_seat) in [(4..12, false), (6..12, true)] {
         (config.gone, config.by_seat) = (gone.collect(), by_seat);
         simulated::client(&genesis(), config.clone()).present_height(AMPLE).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_home_that_has_gone_is_not_waited_for() {
+    for gone in [0, 4] {
+        let chain = Chain::new(&genesis());
+        let answer = move |address: usize, _: &str| match address == gone {
+            true => Answer::Never,
+            false => Answer::of(&chain.account(ACCOUNT)),
+        };
+        let mut config = simulated::config(5, answer);
+        (config.home, config.gone) = (gone, vec![gone]);
+        let (client, started) = (simulated::client(&genesis(), config), Instant::now());
+        client.account(ACCOUNT, AMPLE).await.unwrap();
+        assert!(started.elapsed() < Duration::from_millis(100), "{:?}", started.elapsed());
     }
 }
 
