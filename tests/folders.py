@@ -1,5 +1,6 @@
 """What the tests of a member's folder of messages share."""
 
+import contextlib
 import dataclasses
 import json
 from pathlib import Path
@@ -51,6 +52,14 @@ def marks(office: Office) -> dict[bytes, t.Mark]:
     """The member's own, by obligation."""
     sides = ((it.id, side) for it in office.desk.owed(office.member) for side in (it.low, it.high))
     return {id: side.mark for id, side in sides if side.member == office.member}
+
+
+def lose_the_note(office: Office) -> None:
+    """What its runs have kept under the user's home, as on a new machine."""
+    for path in office.desk.network.folder.glob("tallyrun/*.folder"):
+        with contextlib.suppress(FileNotFoundError):
+            if path.read_text().startswith(f"{office.inbox.resolve()}\n"):
+                path.unlink()
 
 
 def signed(journal: Path) -> list[t.Entry]:

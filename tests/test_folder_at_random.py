@@ -12,7 +12,7 @@
 9. However often the journal is lost or put back and files are archived, 1 and 4 hold, the ledger
    accepts no `TxId` twice, only a new request changes a live side, and new trades go.
 
-`FOLDER_SEED` names the first of other seeds, and `FORGETFUL_DAYS` may be from 3 to 36.
+`FOLDER_SEED` names the first of other seeds, and `FORGETFUL_DAYS` may be from 4 to 36.
 """
 
 import collections
@@ -26,12 +26,12 @@ from dataclasses import dataclass, field
 
 import tallyrun as t
 from devnet import eventually
-from folders import freeze, marks, match, offices, rejected, sell, signed
+from folders import freeze, lose_the_note, marks, match, offices, rejected, sell, signed
 from iso import APPLE
 from test_old_journals import desk, old_release  # noqa: F401
 
 FIRST_SEED = int(os.environ.get("FOLDER_SEED", 0))
-FORGETFUL_DAYS = int(os.environ.get("FORGETFUL_DAYS", 3))
+FORGETFUL_DAYS = int(os.environ.get("FORGETFUL_DAYS", 4))
 STEPS = 25
 ACCEPTED = {"pending", "matched", "settled"}
 
@@ -380,8 +380,9 @@ class ForgetfulDay(Day):
 
     DEEDS = "new new new correct correct correct cancel cancel mend copy remove remove freeze"
 
-    def __init__(self, *arguments):
+    def __init__(self, *arguments, keeps_the_note):
         super().__init__(*arguments)
+        self.keeps_the_note = keeps_the_note
         self.journal, self.copies = self.inbox / ".journal", [b""]
         self.ids = {}
         """By `TxId`, the trade id that the ledger has accepted."""
@@ -399,6 +400,8 @@ class ForgetfulDay(Day):
     def forget(self):
         nth = self.chance.choice([0, self.chance.randrange(len(self.copies))])
         self.journal.write_bytes(self.copies[nth])
+        if not self.keeps_the_note:
+            lose_the_note(self.seller)
         self.story.append(f"the journal is as after step {nth}")
         if self.chance.random() < 0.3:
             self.story.append("run with another member's key")
@@ -456,12 +459,14 @@ def test_a_folder_that_is_worked_at_random_signs_only_what_is_meant(desk):  # no
         return day
 
     def play_forgetfully(nth):
-        day = ForgetfulDay(offices(desk, 2 * nth + 1, 2 * nth + 2), FIRST_SEED + nth, nth)
+        """Every fourth loses only its journal, and the others the user's home too."""
+        pair = offices(desk, 2 * nth + 1, 2 * nth + 2)
+        day = ForgetfulDay(pair, FIRST_SEED + nth, nth, keeps_the_note=nth % 4 == 3)
         for _ in range(STEPS):
             day.step(day.chance.random() < 0.2)
         return day
 
-    with ThreadPoolExecutor(4) as threads, ThreadPoolExecutor(FORGETFUL_DAYS // 3) as others:
+    with ThreadPoolExecutor(4) as threads, ThreadPoolExecutor((FORGETFUL_DAYS + 2) // 3) as others:
         forgetful = others.map(play_forgetfully, range(12, 12 + FORGETFUL_DAYS))
         days = list(threads.map(play, range(12)))
         assert all(day.counts[9] for day in forgetful)

@@ -1,6 +1,7 @@
 """A folder whose journal is lost, or is an old copy, signs nothing for a trade that is in doubt."""
 
 import datetime
+import shutil
 import subprocess
 
 import pytest
@@ -8,7 +9,7 @@ import pytest
 import tallyrun as t
 from desk import ISSUER, Desk
 from devnet import ROOT, Devnet, eventually
-from folders import freeze, marks, match, pending, sell
+from folders import freeze, lose_the_note, marks, match, pending, rejected, sell
 from iso import APPLE, NEXT_WEEK, TODAY, Office
 from known_issue import KnownIssue
 from test_folder_corrections import Sale, desk, pair  # noqa: F401
@@ -40,8 +41,10 @@ class Folder:
         for file in files:
             (self.seller.inbox / f"{file}.xml").unlink()
 
-    def forget(self):
+    def forget(self, keeps_the_note=False):
         self.journal.write_bytes(self.copy)
+        if not keeps_the_note:
+            lose_the_note(self.seller)
 
     def refusals(self, options=""):
         return self.desk.complaint(f"{self.seller.sending} {options}", 3)
@@ -95,6 +98,23 @@ def test_doubt_outlasts_a_first_run_that_fails_otherwise(folder, mistake, tmp_pa
     folder.sell("B", cash=89, link="A")
     for options in "", "--again", "--again --uncorrected":
         assert seller.send(options, 3)["B"] == "refused"
+
+
+@pytest.mark.parametrize("was_sent", [True, False])
+def test_an_archived_file_is_advised_as_unsent_only_if_the_ledger_lacks_it(pair, was_sent):  # noqa: F811
+    folder = Folder(pair, False)
+    folder.sell("A")
+    folder.desk.key(1)
+    folder.desk.run(f"{folder.seller.sending} --reader 1.key --key missing.key", [1])
+    folder.copy = folder.journal.read_bytes()
+    if was_sent:
+        folder.seller.send()
+        shutil.rmtree(folder.seller.outbox)
+    folder.archive("A")
+    folder.forget()
+    notes = folder.refusals()
+    assert rejected(folder.seller) == (set() if was_sent else {("sese.024", "A")})
+    assert ("do not send it anew" in notes) == was_sent
 
 
 def test_a_new_identical_trade_is_not_taken_for_an_old_one(folder):
@@ -181,6 +201,21 @@ def test_nor_does_it_repeat_a_later_request(pair, before):  # noqa: F811
     assert results == {**results, "A": "due", "request": "refused"}
 
 
+def test_on_the_same_machine_no_request_is_repeated_that_had_left_no_notice(pair):  # noqa: F811
+    folder, sale = Folder(pair, False), Sale(*pair)
+    sale.do("ask")
+    folder.copy = folder.journal.read_bytes()
+    folder.seller.cancel("A", "DELI", file="request")
+    folder.seller.send()
+    sale.do("withdraw")
+    sale.do("grant")
+    folder.forget(keeps_the_note=True)
+    for options in "", "--again":
+        assert "has been withdrawn" in folder.refusals(options)
+    folder.seller.cancel("A", "DELI", file="third")
+    assert folder.seller.send(status=3)["third"] == "done"
+
+
 def test_another_amount_is_a_repeat_only_within_the_tolerance(folder):
     folder.sell("A", common_id="X")
     folder.seller.send()
@@ -259,8 +294,20 @@ def test_nor_does_a_side_with_the_validity_of_a_message(pair):  # noqa: F811
         raise KnownIssue("an unrelated file is refused")
 
 
+def test_a_rejected_file_is_not_sent_because_the_journal_is_lost(folder):
+    freeze(folder.seller)
+    folder.sell("A")
+    folder.seller.send(status=3)
+    freeze(folder.seller, False)
+    folder.forget(keeps_the_note=True)
+    folder.sell("N", 5, 5, common_id="N")
+    assert "rejected in a run that this journal lacks" in folder.refusals()
+    folder.expect("N")
+    assert folder.seller.send("--again") == {"A": "pending", "N": "pending"}
+
+
 @pytest.mark.xfail(strict=True, raises=KnownIssue, reason="FI95")
-def test_a_rejected_file_is_not_sent_because_the_journal_is_lost(pair):  # noqa: F811
+def test_nor_because_the_users_home_is_lost_with_it(pair):  # noqa: F811
     folder = Folder(pair, False)
     freeze(folder.seller)
     folder.sell("A")
@@ -269,6 +316,19 @@ def test_a_rejected_file_is_not_sent_because_the_journal_is_lost(pair):  # noqa:
     folder.forget()
     if folder.seller.send() == {"A": "pending"}:
         raise KnownIssue("a file that was advised as rejected is live")
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="FI98")
+def test_an_old_journal_answers_what_it_refuses(pair):  # noqa: F811
+    folder = Folder(pair, True)
+    folder.sell("A")
+    folder.seller.send()
+    folder.archive("A")
+    folder.forget()
+    folder.sell("B", 11, link="A")
+    assert folder.seller.send(status=3) == {"B": "refused"}
+    if ("sese.024", "B") not in rejected(folder.seller):
+        raise KnownIssue("the refusal is in the results, but not in --out")
 
 
 @pytest.mark.xfail(strict=True, raises=KnownIssue, reason="FI88")

@@ -4,13 +4,14 @@ Each story yields when it is ready for the pruning, which all share.
 """
 
 import itertools
+import shutil
 
 import pytest
 
 import tallyrun as t
 from desk import ISSUER, open_desk
 from devnet import eventually
-from folders import freeze, match, offices
+from folders import freeze, match, offices, rejected
 from iso import APPLE, TODAY
 from known_issue import KnownIssue
 from test_folder_corrections import Sale
@@ -111,6 +112,21 @@ def a_copy_that_ends_in_an_envelope_goes_on(folder):
         raise KnownIssue("the folder sends nothing more")
 
 
+def a_settled_trade_is_not_advised_as_unsent(folder):
+    folder.sell("A", day=TODAY)
+    folder.desk.key(1)
+    folder.desk.run(f"{folder.seller.sending} --reader 1.key --key missing.key", [1])
+    folder.copy = folder.journal.read_bytes()
+    Sale(*folder.pair).do("settle")
+    folder.archive("A")
+    yield
+    folder.forget()
+    shutil.rmtree(folder.seller.outbox)
+    folder.refusals()
+    if rejected(folder.seller):
+        raise KnownIssue("a settled trade is advised as rejected")
+
+
 STORIES = {
     no_correction_goes_beside_an_archived_one: None,
     a_new_twin_skips_the_number_of_an_open_trade: None,
@@ -118,6 +134,7 @@ STORIES = {
     a_rejected_instruction_can_be_corrected: "FI89",
     a_settled_twin_is_not_sent_into_a_gap: "FI91",
     a_copy_that_ends_in_an_envelope_goes_on: "FI94",
+    a_settled_trade_is_not_advised_as_unsent: "FI97",
 }
 
 
@@ -143,7 +160,7 @@ def begun(tmp_path_factory):
             return not any(serves(desk, it, path) for it in range(4) for path in last_notices)
 
         eventually(is_pruned)
-        # Pruning must not overtake a run, which is FI85.
+        # Each story needs the notices that it makes from here on.
         restart(desk, {"retention_mib": 10_000})
         yield begun
 

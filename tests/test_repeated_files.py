@@ -10,7 +10,6 @@ import pytest
 import tallyrun as t
 from desk import open_desk
 from iso import NEXT_WEEK
-from known_issue import KnownIssue
 from test_old_journals import old_release  # noqa: F401
 
 
@@ -97,7 +96,6 @@ def test_a_file_that_is_moved_with_its_journal_before_it_has_signed_is_no_copy(d
     assert payroll.paid() == 6_00
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="FI90")
 def test_a_new_file_does_not_read_all_of_the_journals_beside_it(desk, payroll):
     def bytes_read():
         """By this process, and by its children that have ended."""
@@ -115,5 +113,23 @@ def test_a_new_file_does_not_read_all_of_the_journals_beside_it(desk, payroll):
         (payroll.folder / f"{nth}.csv.journal").hardlink_to(journal)
     before = bytes_read()
     desk.run(payroll.write("day.csv"))
-    if bytes_read() - before >= 10 * journal.stat().st_size:
-        raise KnownIssue("each journal was read to its end")
+    assert bytes_read() - before < 5 * journal.stat().st_size
+
+
+@pytest.mark.parametrize("is_old", [False, True])
+def test_payments_behind_instructions_are_known_by_the_journal_beside_them(
+    request, payroll, is_old
+):
+    desk = payroll.desk
+    header = (
+        "kind,member,account,counterparty,trade,valid_until,asset,quantity,cash,settle_on,from,to\n"
+    )
+    terms = f"P{payroll.payee}@{desk.date},{desk.date},S101,1,1,{NEXT_WEEK}"
+    rows = f"deliver,2,{payroll.payee},3,{terms},,\ntransfer,,,,,,USD,1.00,,,1,{payroll.payee}\n"
+    (payroll.folder / "mixed.csv").write_text(header + rows)
+    with request.getfixturevalue("old_release")() if is_old else contextlib.nullcontext():
+        desk.run(f"submit {payroll.folder}/mixed.csv")
+    payroll.change_machines()
+    (payroll.folder / "more.csv").write_text(header + rows + rows.splitlines(keepends=True)[1])
+    assert "mixed.csv" in desk.complaint(f"submit {payroll.folder}/more.csv")
+    assert payroll.paid() == 1_00

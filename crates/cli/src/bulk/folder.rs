@@ -4,6 +4,7 @@
 //! disk before anything is signed for it. That decision binds only once it is signed. A run first finds out what
 //! became of the envelopes in doubt, drops all other rows without a result, and decides from the files that are there.
 
+mod abandoned;
 mod answers;
 mod book;
 mod cancelling;
@@ -13,20 +14,18 @@ mod inbox;
 mod instructing;
 mod intents;
 mod likeness;
+mod note;
 mod survey;
 mod terms;
 mod tolerance;
 mod twins;
 mod waivers;
 
-use std::{
-    collections::HashSet,
-    path::{Path, PathBuf},
-};
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use serde::Serialize;
-use tallyrun_iso20022::incoming::{Reason, Request};
+use tallyrun_iso20022::incoming::Request;
 use tallyrun_protocol::Digest;
 
 pub(super) use self::{history::Message, survey::Foreign};
@@ -34,6 +33,7 @@ use self::{
     history::{Decision, History, Run},
     inbox::Arrival,
     instructing::{IfBlocked, Instructor},
+    note::Note,
     survey::Survey,
     terms::{Due, Terms, Vocabulary},
 };
@@ -81,8 +81,10 @@ pub(super) async fn submit(args: &Args, output: Output) -> Result<Exit> {
         &journal::beside(&folder),
         session.network.network,
         Digest::of_bytes("iso20022-folder", b""),
+        None,
     )?;
     session.also_keep_epochs(journal.keeper())?;
+    let note = Note::of(&folder, &session)?;
     let mut arrivals = inbox::read(&folder)?;
     if let Some(rows) = args.totals.rows {
         ensure!(
@@ -102,11 +104,12 @@ pub(super) async fn submit(args: &Args, output: Output) -> Result<Exit> {
     };
     let work = async |journal: &mut Journal| match args.status {
         true => Ok(payer.confirm(journal).await),
-        false => take_and_send(args, &mut arrivals, journal, &payer).await,
+        false => take_and_send(args, &mut arrivals, journal, &note, &payer).await,
     };
     report.run(&mut journal, &session, work).await?;
     inbox::recall(&mut arrivals, &journal.messages);
     let history = History::of(&journal);
+    note.update(&history, &session)?;
     if let Some(out) = &args.out {
         answers::write(&history, out)?;
     }
@@ -120,6 +123,7 @@ async fn take_and_send(
     args: &Args,
     arrivals: &mut [Arrival],
     journal: &mut Journal,
+    note: &Note,
     payer: &Payer<'_>,
 ) -> Result<Option<Stop>> {
     if let Some(stop) = payer.resolve(journal).await? {
@@ -128,7 +132,7 @@ async fn take_and_send(
     if history::first_unfinished(journal) < journal.messages.len() {
         journal.record(Event::Dropped)?;
     }
-    take(abandoned(&journal.messages, arrivals), journal)?;
+    take(abandoned::refusals(arrivals, journal, payer.session).await?, journal)?;
     let gone = inbox::newly_gone(arrivals, &journal.messages);
     if !gone.is_empty() {
         journal.record(Event::Gone(gone))?;
@@ -168,6 +172,8 @@ async fn take_and_send(
         session,
         vocabulary,
         survey,
+        note,
+        again: args.again,
         amounts_to_take,
         tolerances,
         are_uncorrected,
@@ -195,7 +201,7 @@ async fn take_and_send(
     for attempt in 0..TRIES_TO_CANCEL {
         let (history, again) = (History::of(journal), args.again && attempt == 0);
         let messages =
-            cancelling::decide(arrivals, &history, (run, again), vocabulary, survey, session)
+            cancelling::decide(arrivals, &history, (run, again), vocabulary, survey, note, session)
                 .await?;
         if messages.is_empty() {
             break;
@@ -218,18 +224,6 @@ fn undecided<'a>(
     let all = places.iter().map(|&place| &arrivals[place]).zip(terms);
     let left = all.filter(|(arrival, _)| arrival.latest.is_none_or(|nth| nth < run.0));
     left.map(|(arrival, terms)| Due { arrival, terms: terms.clone() }).collect()
-}
-
-/// A refusal for each message that was dropped, and of which nothing in the folder speaks any more.
-fn abandoned(messages: &[Message], arrivals: &[Arrival]) -> Vec<Message> {
-    let Some(first) = messages.iter().position(Message::is_dropped) else { return Vec::new() };
-    let mut spoken_of: HashSet<_> = arrivals.iter().map(Arrival::subject).collect();
-    let last_words = messages[first..].iter().rev().filter(|it| spoken_of.insert(it.subject));
-    let refused = |message: &Message| Message {
-        decision: Decision::Refused(Reason::other("its file was removed before it was sent")),
-        ..message.clone()
-    };
-    last_words.filter(|message| message.is_dropped()).map(refused).collect()
 }
 
 fn take(mut messages: Vec<Message>, journal: &mut Journal) -> Result<()> {

@@ -48,22 +48,22 @@ pub(crate) fn has_begun(path: &Path) -> Result<bool> {
     }
 }
 
-/// If `path` is a journal of this network: the hash of its file, and what it has signed.
+/// If `path` is a journal of this network: the hash of its file, that file's first rows, and what it has signed.
 pub(crate) fn peek(
     path: &Path,
     network: Digest,
-) -> Option<(Digest, impl Iterator<Item = Envelope>)> {
+) -> Option<(Digest, Option<Vec<Digest>>, impl Iterator<Item = Envelope>)> {
     if path.extension()? != EXTENSION || !path.is_file() {
         return None;
     }
     let lines = BufReader::new(File::open(path).ok()?);
     let mut events = serde_json::Deserializer::from_reader(lines).into_iter().map_while(Result::ok);
-    let Event::Begun { network: theirs, file } = events.next()? else { return None };
+    let Event::Begun { network: theirs, file, rows } = events.next()? else { return None };
     let signed = events.filter_map(|event| match event {
         Event::Signed(bytes) => Envelope::parse(bytes.into()).ok(),
         _ => None,
     });
-    (theirs == network).then_some((file, signed))
+    (theirs == network).then_some((file, rows, signed))
 }
 
 /// False only if no run has signed any row of `file`. It also answers for a journal that is held or damaged.
@@ -109,6 +109,9 @@ pub(crate) enum Event {
     Begun {
         network: Digest,
         file: Digest,
+        /// Those of its [beginning](super::repeats::Beginning). Release 0.4.0 did not record them.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        rows: Option<Vec<Digest>>,
     },
     /// Only a folder's journal has these.
     Taken(Vec<Message>),
@@ -225,8 +228,13 @@ pub(crate) struct Journal {
 }
 
 impl Journal {
-    /// `file` is the hash of the bulk file.
-    pub(crate) fn open(path: &Path, network: Digest, file: Digest) -> Result<Self> {
+    /// `file` is the hash of the bulk file. A new journal records the `rows` of that file's beginning.
+    pub(crate) fn open(
+        path: &Path,
+        network: Digest,
+        file: Digest,
+        rows: Option<Vec<Digest>>,
+    ) -> Result<Self> {
         let name = path.display();
         let opened = File::options().read(true).append(true).create(true).open(path);
         let opened = opened.with_context(|| format!("cannot open the journal {name}"))?;
@@ -264,13 +272,13 @@ impl Journal {
             let event = serde_json::from_slice(&line?).with_context(|| {
                 format!("the journal {name} is damaged; find out what was paid before going on")
             })?;
-            if let Event::Begun { network: theirs, file: begun } = event {
+            if let Event::Begun { network: theirs, file: begun, .. } = event {
                 ensure!((theirs, begun) == (network, file), OtherFile(path.into()));
             }
             journal.apply(event)?;
         }
         if whole_bytes == 0 {
-            journal.record(Event::Begun { network, file })?;
+            journal.record(Event::Begun { network, file, rows })?;
         }
         Ok(journal)
     }
@@ -380,7 +388,7 @@ mod tests {
     fn whatever_a_crash_leaves_holds_the_whole_envelope_or_none_of_it() {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("journal");
-        let open = || Journal::open(&path, Digest::ZERO, Digest::ZERO).unwrap();
+        let open = || Journal::open(&path, Digest::ZERO, Digest::ZERO, None).unwrap();
         let transaction = Transaction::OpenAccount { member: PartyId(0) };
         let entries = vec![Entry::new(transaction)];
         let key = development::party_key(PartyId(0));
@@ -399,7 +407,7 @@ mod tests {
     #[test]
     fn a_journal_serves_one_process_and_one_file() {
         let folder = tempfile::tempdir().unwrap();
-        let open = |file| Journal::open(&folder.path().join("journal"), Digest::ZERO, file);
+        let open = |file| Journal::open(&folder.path().join("journal"), Digest::ZERO, file, None);
         let first = open(Digest::ZERO).unwrap();
         assert!(open(Digest::ZERO).is_err());
         drop(first);
@@ -410,7 +418,7 @@ mod tests {
     fn nothing_is_written_behind_a_line_that_may_be_torn() {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("journal");
-        let mut journal = Journal::open(&path, Digest::ZERO, Digest::ZERO).unwrap();
+        let mut journal = Journal::open(&path, Digest::ZERO, Digest::ZERO, None).unwrap();
         let event = || Event::Unsent(Results::new(&path, &b""[..]).unwrap());
         let writable = std::mem::replace(&mut lock(&journal.log).file, File::open(&path).unwrap());
         assert!(journal.record(event()).is_err());

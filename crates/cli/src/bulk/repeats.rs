@@ -41,7 +41,7 @@ impl std::error::Error for Repeat {}
 pub(super) struct Beginning {
     path: String,
     /// Of the first rows that the ledger would take twice.
-    rows: Vec<Digest>,
+    pub rows: Vec<Digest>,
 }
 
 impl Beginning {
@@ -60,7 +60,8 @@ impl Beginning {
         }
         let neighbours = fs::read_dir(absolute(file)?.with_file_name(""));
         for path in neighbours.into_iter().flatten().flatten().map(|entry| entry.path()) {
-            let Some((begun_for, signed)) = journal::peek(&path, session.network.network) else {
+            let Some((begun_for, rows, signed)) = journal::peek(&path, session.network.network)
+            else {
                 continue;
             };
             let file = path.with_extension("");
@@ -68,8 +69,11 @@ impl Beginning {
             if begun_for == digest && journal::may_have_paid(&file) {
                 return Err(Repeat(path).into());
             }
+            // Only then is the journal worth reading, which may take to its end.
+            let may_be_alike = rows.is_none_or(|rows| rows.first() == self.rows.first());
             // A later envelope may have the same rows again, if this one has expired.
             if !self.rows.is_empty()
+                && may_be_alike
                 && let Some(rows) = signed.map(|it| first_rows(&it)).find(|rows| !rows.is_empty())
             {
                 self.check_against(Self { path, rows })?;

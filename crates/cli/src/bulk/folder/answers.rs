@@ -13,6 +13,7 @@ use tallyrun_iso20022::{
 use tallyrun_protocol::Outcome;
 
 use super::{
+    abandoned::WAS_SENT,
     cancelling::MAY_BE_A_COPY,
     history::{Decision, History},
 };
@@ -28,7 +29,9 @@ pub(super) fn write(history: &History, out: &Path) -> Result<()> {
             && reason.text != MAY_BE_A_COPY
     };
     tell("refusals", messages.len(), history, out, |nth| match &messages[nth].decision {
-        Decision::Refused(reason) if !is_left_over(nth, reason) => Some(reason.clone()),
+        Decision::Refused(reason) if !is_left_over(nth, reason) && reason.text != WAS_SENT => {
+            Some(reason.clone())
+        }
         _ => None,
     })?;
 

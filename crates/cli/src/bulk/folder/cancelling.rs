@@ -14,6 +14,7 @@ use super::{
     book::Book,
     history::{Decision, History, Message, Run},
     inbox::Arrival,
+    note::{self, Note},
     survey::Survey,
     terms::Vocabulary,
     twins,
@@ -72,6 +73,7 @@ pub(super) async fn decide(
     (run, again): (Run, bool),
     vocabulary: &Vocabulary,
     survey: &Survey,
+    note: &Note,
     session: &Session,
 ) -> Result<Vec<Message>> {
     let due = due(arrivals, history, again);
@@ -108,6 +110,7 @@ pub(super) async fn decide(
         }
     }
 
+    let times_accepted = note::times_accepted(history);
     let mut messages = Vec::new();
     let mut sent_now = HashMap::new();
     // Those in doubt that would change something if they were new.
@@ -136,6 +139,10 @@ pub(super) async fn decide(
             Some(&told) => age <= told,
             None => accepted_at.get(&reference).is_none_or(|&last| last < height),
         });
+        let is_forgotten = unmarked.is_some_and(|it| {
+            let request = (&*arrival.file, arrival.content, premises::obligation_of(it));
+            note.has_more_of(request, times_accepted.get(&request).copied().unwrap_or(0))
+        });
         let decision = match (target, sent_now.get(&reference).copied().or(earlier)) {
             (Err(reason), _) => Decision::Refused(reason),
             (Ok(_), Some(nth)) => Decision::Repeats(nth),
@@ -146,7 +153,7 @@ pub(super) async fn decide(
             (Ok(it), None) if !is_marked(it.member) && survey.has_id_of(&it) => {
                 Decision::Refused(Reason::other(IS_FOREIGN))
             }
-            (Ok(_), None) if foreign_mark.is_some() => {
+            (Ok(_), None) if foreign_mark.is_some() || is_forgotten => {
                 Decision::Refused(Reason::other(WAS_WITHDRAWN))
             }
             (Ok(instruction), None) => {

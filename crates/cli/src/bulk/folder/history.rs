@@ -47,6 +47,9 @@ pub(crate) struct Message {
     /// The run that found that file gone. A request has no id, so this is what tells it from a later one.
     #[serde(skip)]
     pub(super) gone_by: Option<Run>,
+    /// Of an instruction whose row was dropped.
+    #[serde(skip)]
+    pub(super) dropped_terms: Option<Box<Particulars>>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -92,7 +95,10 @@ impl Message {
     /// Drops up to `count` rows after the first `kept`, and the messages that repeat them.
     pub(crate) fn drop_rows(all: &mut [Self], kept: usize, count: usize) {
         let rows = all.iter_mut().filter(|message| message.entry().is_some());
-        rows.skip(kept).take(count).for_each(|message| message.decision = Decision::Dropped);
+        for message in rows.skip(kept).take(count) {
+            message.dropped_terms = message.particulars().map(Box::new);
+            message.decision = Decision::Dropped;
+        }
         for nth in 0..all.len() {
             if let Decision::Repeats(earlier) = all[nth].decision
                 && all.get(earlier).is_some_and(Self::is_dropped)

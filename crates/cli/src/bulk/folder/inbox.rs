@@ -64,6 +64,7 @@ impl Arrival {
             links: self.links().into(),
             written: matches!(self.request, Ok(Request::Cancel(_))).then_some(self.written),
             gone_by: None,
+            dropped_terms: None,
             foreign_mark: None,
         }
     }

@@ -18,6 +18,7 @@ use super::{
     inbox::Arrival,
     intents::{Intents, Thread},
     likeness::{Particulars, Retry, Rivals},
+    note::Note,
     survey::Survey,
     terms::{Due, Vocabulary},
     waivers::{self, Standing},
@@ -25,6 +26,8 @@ use super::{
 use crate::session::Session;
 
 const TXID_IS_USED: &str = "TxId: an instruction with other terms has had it; use a new one";
+const WAS_REJECTED: &str = "it was rejected in a run that this journal lacks, as before its loss; remove it, or if it \
+                            is still meant, run --again";
 
 /// What stays the same throughout a run.
 pub(super) struct Instructor<'a> {
@@ -32,6 +35,9 @@ pub(super) struct Instructor<'a> {
     pub session: &'a Session,
     pub vocabulary: &'a Vocabulary,
     pub survey: &'a Survey,
+    pub note: &'a Note,
+    /// The member asks for another try of what was rejected.
+    pub again: bool,
     /// As [`super::tolerance::amounts`] gives them.
     pub amounts_to_take: HashMap<Digest, u64>,
     pub tolerances: HashMap<AssetId, u64>,
@@ -53,6 +59,7 @@ struct Candidate<'a> {
     /// Its place among those that are due.
     place: usize,
     file: &'a str,
+    content: Digest,
     message: &'a SettlementInstruction,
     side: DatedInstruction,
     terms: Particulars,
@@ -208,7 +215,13 @@ impl Instructor<'_> {
         let by_link =
             unknown.or(unclear).map(|it| Reason::new("INVL", format!("Lnkgs: {it}; {remedy}")));
         let by_rival = || doubts.unless_uncorrected(it.thread).filter(|_| !self.are_uncorrected);
-        doubts.refusal(it.thread, it.terms, it.amends).or(by_link).or_else(by_rival)
+        let is_forgotten = it.age == self.run && !self.again && self.note.has_rejected(it.content);
+        let by_note = || is_forgotten.then(|| Reason::other(WAS_REJECTED));
+        doubts
+            .refusal(it.thread, it.terms, it.amends)
+            .or(by_link)
+            .or_else(by_rival)
+            .or_else(by_note)
     }
 
     fn doubtful_retries(
@@ -292,7 +305,8 @@ impl<'a> Candidate<'a> {
         let (terms, age) = (Particulars::of(&side), thread.age(due.arrival));
         let holder = message.common_id.and(book.holder(&side));
         let amends = holder.is_some_and(|holder| intents.corrects(thread, holder));
-        Some(Self { place, file: &due.arrival.file, message, side, terms, thread, age, amends })
+        let Arrival { file, content, .. } = due.arrival;
+        Some(Self { place, file, content: *content, message, side, terms, thread, age, amends })
     }
 
     /// What the ledger has under its `TxId`. It may have one that it called a duplicate, whose notices are pruned.

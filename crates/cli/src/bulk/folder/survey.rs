@@ -3,26 +3,36 @@
 //! Any journal may be a new one in place of a lost one, or an old copy, and nothing in it tells. So each run that has
 //! something to decide asks the ledger first. A *foreign* side is never taken over. It only puts trades in doubt.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::{
+    collections::{BTreeSet, HashMap, HashSet},
+    ops::Range,
+    time::Duration,
+};
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
+use tallyrun_client::{Failure, NoticeFollower, ReadError};
 use tallyrun_iso20022::{
     incoming::{Request, Subject},
     trade_id,
 };
 use tallyrun_protocol::{
-    Checkpoint, DatedEnd, DatedInstruction, Digest, Height, Instruction, Mark, PartyId, Reference,
-    Timestamp, api::Whose,
+    Checkpoint, DatedEnd, DatedInstruction, Digest, Height, Instruction, Mark, Obligation, PartyId,
+    Reference, Timestamp,
+    api::{Code, Whose},
 };
 
 use super::{
     history::{History, Run},
     inbox::Arrival,
     intents::{Intents, Thread},
+    likeness::Particulars,
     terms::Due,
 };
 use crate::{premises, session::Session};
+
+/// Each finds the oldest notice, which is the next to be pruned.
+const MOST_SEARCHES: usize = 8;
 
 /// A side that the ledger has accepted, but not from this journal.
 #[derive(Clone, Serialize, Deserialize)]
@@ -64,10 +74,19 @@ pub(super) struct Survey {
     unmatched: HashSet<Digest>,
     /// The obligations that have ended.
     ended: HashSet<Digest>,
-    /// When a member has waived or stopped an obligation, oldest first.
-    marked: HashMap<(PartyId, Digest), Vec<Height>>,
+    /// When a member has waived or stopped an obligation.
+    marked: HashMap<(PartyId, Digest), BTreeSet<Height>>,
     /// If notices are pruned: the time up to which a trade may have settled unseen.
     blind_until: Option<Timestamp>,
+}
+
+/// Of a member's notices, without a gap.
+#[derive(Default)]
+struct Reading {
+    /// The time of the first. No pruned one is later.
+    oldest: Option<Timestamp>,
+    /// The trades that have ended in them, and had matched before.
+    ends: Vec<(Reference, Obligation)>,
 }
 
 impl Survey {
@@ -79,20 +98,44 @@ impl Survey {
         recorded: &[Foreign],
         session: &Session,
     ) -> Result<Self> {
-        let mut survey = Self::default();
         if due.is_empty() && requests.is_empty() {
-            return Ok(survey);
+            return Ok(Self::default());
         }
+        let intents = Intents::of(history, arrivals, due, Run(history.messages.len()));
+        let scope = scope((due, requests), arrivals, &intents, session.client.now());
+        Self::within(scope, &intents, history, recorded, session).await
+    }
+
+    /// For instructions of the journal that have these terms.
+    pub(super) async fn of_terms(
+        terms: &[&Particulars],
+        history: &History<'_>,
+        recorded: &[Foreign],
+        session: &Session,
+    ) -> Result<Self> {
+        let Some(first_day) = terms.iter().map(|it| it.trade_date()).min() else {
+            return Ok(Self::default());
+        };
+        let members = terms.iter().filter_map(|it| it.member()).collect();
+        let intents = Intents::of(history, &[], &[], Run(history.messages.len()));
+        Self::within((members, first_day), &intents, history, recorded, session).await
+    }
+
+    async fn within(
+        (members, first_day): (BTreeSet<PartyId>, Timestamp),
+        intents: &Intents<'_>,
+        history: &History<'_>,
+        recorded: &[Foreign],
+        session: &Session,
+    ) -> Result<Self> {
+        let mut survey = Self::default();
         let accepted = (0..history.messages.len()).filter(|&nth| history.has_succeeded(nth));
         for side in accepted.filter_map(|nth| history.messages[nth].instruction()) {
             survey.known.extend([side.id(), premises::obligation_of(&side.instruction)]);
         }
         recorded.iter().for_each(|foreign| survey.add(foreign.clone()));
-
-        let intents = Intents::of(history, arrivals, due, Run(history.messages.len()));
-        let (members, first_day) = scope((due, requests), arrivals, &intents, session.client.now());
         for member in members {
-            let read = survey.read(member, first_day, &intents, session).await;
+            let read = survey.read(member, first_day, intents, session).await;
             read.context("cannot find out whether these trades were instructed before")?;
         }
         Ok(survey)
@@ -113,14 +156,60 @@ impl Survey {
         }
         // In the east, the trade date begins before its midnight in UTC.
         let is_reached = |block: &Checkpoint| block.time + Timestamp::DAY_MS >= first_day;
-        let span = client.agreed_notices_since(member, is_reached, *timeout).await?;
-        let mut notices = client.notices(member, span.numbers.start);
-        let mut marks = HashMap::new();
-        for _ in span.numbers {
-            let certified = notices.next(*timeout).await?;
+        let (mut listed, mut searches) = (None, 0);
+        let reading = loop {
+            let span = client.agreed_notices_since(member, is_reached, *timeout).await?;
+            if !span.is_whole && listed.is_none() {
+                // The notices must reach beyond this list, or one that ends in between would be in neither.
+                listed = Some(client.agreed_obligations_of(member, *timeout).await?);
+                continue;
+            }
+            searches += 1;
+            let notices = client.notices(member, span.numbers.start);
+            match self.follow(member, notices, span.numbers, *timeout).await {
+                Err(error) if is_pruned(&error) && searches < MOST_SEARCHES => {}
+                read => break read?,
+            }
+        };
+        let Some(listed) = listed else { return Ok(()) };
+        let open = listed.iter().flat_map(|it| {
+            let sides =
+                it.obligation.sides().into_iter().zip([it.low_reference, it.high_reference]);
+            let own = sides.filter(|(side, _)| side.member == member);
+            own.map(|(_, reference)| (reference, it.obligation))
+        });
+        let unknown = open.chain(reading.ends).filter(|(_, owed)| !self.known.contains(&owed.id));
+        for (reference, owed) in Vec::from_iter(unknown) {
+            let obligation = owed.id;
+            if intents.find(reference).is_some() {
+                self.add(Foreign { member, reference, obligation, side: None, known_from: None });
+            } else {
+                self.used.insert((member, obligation));
+                let day = owed.trade.as_ref().and_then(trade_id::day);
+                self.unexplained.extend(day.map(|day| (day, reference)));
+            }
+        }
+        let blind_until = reading.oldest.unwrap_or_else(|| client.now());
+        self.blind_until = self.blind_until.max(Some(blind_until));
+        Ok(())
+    }
+
+    async fn follow(
+        &mut self,
+        member: PartyId,
+        mut notices: NoticeFollower,
+        numbers: Range<u64>,
+        within: Duration,
+    ) -> Result<Reading, ReadError> {
+        let mut reading = Reading::default();
+        let (mut marks, mut matched) = (HashMap::new(), HashSet::new());
+        for _ in numbers {
+            let certified = notices.next(within).await?;
+            reading.oldest.get_or_insert(certified.proof.checkpoint().time);
             for event in &certified.notice.events {
                 if let Some((end, &side)) = event.instruction() {
                     self.meet(event.reference, side);
+                    matched.extend(side.obligation(end));
                     if matches!(end, DatedEnd::Cancelled | DatedEnd::Expired) {
                         self.unmatched.insert(side.id());
                     }
@@ -128,42 +217,21 @@ impl Survey {
                     let mark = premises::mark_of(owed, member);
                     if change.ends(owed) {
                         self.ended.insert(owed.id);
+                        if !matched.remove(&owed.id) && owed.trade.is_some() {
+                            reading.ends.push((event.reference, *owed));
+                        }
                     } else if mark == Mark::None {
                         marks.remove(&owed.id);
                     } else if marks.insert(owed.id, mark) != Some(mark) {
-                        self.marked.entry((member, owed.id)).or_default().push(certified.height());
+                        self.marked
+                            .entry((member, owed.id))
+                            .or_default()
+                            .insert(certified.height());
                     }
                 }
             }
         }
-        if span.is_whole {
-            return Ok(());
-        }
-        for listed in client.agreed_obligations_of(member, *timeout).await? {
-            let references = [listed.low_reference, listed.high_reference];
-            let obligation = listed.obligation.id;
-            let is_known = self.known.contains(&obligation);
-            for (side, reference) in listed.obligation.sides().into_iter().zip(references) {
-                if side.member != member || is_known {
-                    continue;
-                }
-                if intents.find(reference).is_some() {
-                    self.add(Foreign {
-                        member,
-                        reference,
-                        obligation,
-                        side: None,
-                        known_from: None,
-                    });
-                } else {
-                    self.used.insert((member, obligation));
-                    let day = listed.obligation.trade.as_ref().and_then(trade_id::day);
-                    self.unexplained.extend(day.map(|day| (day, reference)));
-                }
-            }
-        }
-        self.blind_until = Some(client.now());
-        Ok(())
+        Ok(reading)
     }
 
     fn meet(&mut self, reference: Reference, side: DatedInstruction) {
@@ -226,14 +294,23 @@ impl Survey {
         self.unexplained.get(&day).copied()
     }
 
-    pub(super) fn marked_at(&self, side: &Instruction) -> &[Height] {
-        self.marked.get(&(side.member, premises::obligation_of(side))).map_or(&[], Vec::as_slice)
+    /// Oldest first.
+    pub(super) fn marked_at(&self, side: &Instruction) -> impl DoubleEndedIterator<Item = &Height> {
+        self.marked.get(&(side.member, premises::obligation_of(side))).into_iter().flatten()
     }
 
     /// Whether a trade with this settlement date, or with an unknown one, may have settled without a trace.
     pub(super) fn may_miss(&self, settle_at: Option<Timestamp>) -> bool {
         self.blind_until.is_some_and(|until| settle_at.is_none_or(|time| time <= until))
     }
+}
+
+fn is_pruned(error: &ReadError) -> bool {
+    matches!(
+        error,
+        ReadError::Refused(problem) | ReadError::TimedOut(Some(Failure::Refused(problem)))
+            if problem.code == Code::Pruned
+    )
 }
 
 /// The members of those trades, and their first trade date.
