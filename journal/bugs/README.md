@@ -429,16 +429,19 @@ The letters of these ids name the part that was being tested.
 | [FI82](fi82-withdrawn-request-sent-again.md) | An old journal sends a withdrawn request again, and ends a wanted trade | fixed |
 | [FI83](fi83-instruction-from-elsewhere.md) | One instruction from elsewhere gets unrelated files rejected | fixed in part |
 | [FI84](fi84-open-trades-with-pruned-notices.md) | With pruned notices, an old journal ends or doubles an open trade | fixed in part |
-| [FI85](fi85-pruning-overtakes-a-survey.md) | A folder's run fails if pruning overtakes its survey | open |
+| [FI85](fi85-pruning-overtakes-a-survey.md) | A folder's run fails if pruning overtakes its survey | fixed |
 | [FI87](fi87-both-members-in-one-folder.md) | After a lost journal, the two sides in one folder never match | fixed |
 | [FI88](fi88-sent-days-ahead.md) | After a lost journal, a trade that was sent days ahead is doubled | fixed in part |
-| [FI89](fi89-remedies-refused-after-pruning.md) | With pruned notices, remedies are refused although the journal is whole | open |
-| [FI90](fi90-neighbouring-journals-read-whole.md) | A new bulk file reads all of the journals of instructions beside it | open |
+| [FI89](fi89-remedies-refused-after-pruning.md) | With pruned notices, remedies are refused although the journal is whole | fixed in part |
+| [FI90](fi90-neighbouring-journals-read-whole.md) | A new bulk file reads all of the journals of instructions beside it | fixed |
 | [FI91](fi91-settled-twin-sent-into-a-gap.md) | After a lost journal and pruning, a settled trade is instructed again | open |
 | [FI92](fi92-another-amount-called-a-repeat.md) | After a lost journal, another amount passes for a repeat | fixed |
+| [FI93](fi93-a-home-that-has-gone.md) | A client takes a validator that has left for its home | fixed |
 | [FI94](fi94-copy-that-ends-in-an-envelope.md) | A journal's copy that ends in a pruned envelope stops its folder | open |
-| [FI95](fi95-rejected-file-sent-as-new.md) | After a lost journal, a rejected file is sent as new | open |
-| [FI96](fi96-request-without-a-trace.md) | An old journal repeats a withdrawn request that had changed nothing | open |
+| [FI95](fi95-rejected-file-sent-as-new.md) | After a lost journal, a rejected file is sent as new | fixed in part |
+| [FI96](fi96-request-without-a-trace.md) | An old journal repeats a withdrawn request that had changed nothing | fixed in part |
+| [FI97](fi97-sent-file-advised-as-unsent.md) | An old journal advises a live trade as rejected | fixed in part |
+| [FI98](fi98-old-journal-leaves-refusals-unanswered.md) | An old journal leaves its refusals unanswered | open |
 | [A test](gap-closed-by-queued-frames.md) | A test of gaps failed by chance, because its validator had no gap | fixed |
 | [LE1](le1-price-forgotten.md) | a restarted settler forgot the price, and paid a gain before its loss | fixed |
 | [LE2](le2-ring-beside-an-older-fail.md) | a ring never settled beside an older fail that was owed onward | fixed |

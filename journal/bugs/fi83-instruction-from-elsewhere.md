@@ -12,4 +12,11 @@ State: fixed in part
 
 **What is open.** The ledger shows the others just as it shows a lost journal's sides. To ignore them would let an original go beside its archived correction. `--again --uncorrected` sends the files.
 
+| Option (on paper) | Why not |
+|---|---|
+| Doubt only files within two terms of the side | A correction of three terms would stand beside its original |
+| Let a file go that was written after the side arrived | A restore gives old files new times |
+| Take the journal for whole if it agrees with [the note](../folder-rule.md#the-note) | A restored machine has both old |
+| Have a folder mark its sides | The reference is the `TxId`, the other terms must match the counterparty's, and the sides of 0.4.0 have no mark |
+
 **Test.** `test_an_amendment_by_hand_holds_up_no_file` in `tests/test_lost_journals.py`. It fails without the fix. `test_nor_does_a_side_with_the_validity_of_a_message` is expected to fail.

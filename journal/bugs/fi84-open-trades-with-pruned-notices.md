@@ -10,6 +10,6 @@ State: fixed in part
 
 **Fix.** Every unknown obligation uses its number up, and puts the corrections of its trade date in doubt. `--again --uncorrected` overrules that.
 
-**What is open.** The withdrawn request. An obligation keeps no earlier marks, so the only safe rule would refuse every request for a trade whose notices are pruned, with a whole journal too. Nor does a side that went into a net leave a `TxId`.
+**What is open.** The withdrawn request, if [the note](../folder-rule.md#the-note) is lost too. An obligation keeps no earlier marks, so the only safe rule would refuse every request for a trade whose notices are pruned, with a whole journal too. Nor does a side that went into a net leave a `TxId`.
 
 **Test.** `no_correction_goes_beside_an_archived_one` and `a_new_twin_skips_the_number_of_an_open_trade` in `tests/test_pruned_journals.py` fail without the fix. `a_withdrawn_request_is_not_repeated` is expected to fail.

@@ -1,6 +1,6 @@
 # FI85: A folder's run fails if pruning overtakes its survey
 
-State: open
+State: fixed
 
 **Who found it.** The tester of [the rule for lost journals](../folder-rule.md#lost-and-old-journals).
 
@@ -8,6 +8,8 @@ State: open
 
 **Cause.** Each run reads all notices since the day before the trade date, from the oldest, which is the next to be pruned.
 
-**Why it is open.** No fix has been tried. The survey could search again for the oldest notice, and the journal could record how far it has read. Such a run signs nothing new, and can be repeated.
+**Fix.** If its notices are refused as pruned, the survey searches again for the oldest, up to eight times. It keeps what it has found, and goes on as for any member whose notices are pruned.
 
-**Test.** None, since it needs a race.
+**What it still costs.** The seconds for a busy member, which [the manual](../../docs/iso20022.md#limits) names. A journal could record how far it has read, but then also all that it had learnt there.
+
+**Test.** `test_a_survey_that_pruning_overtakes_goes_on_and_misses_no_open_trade` in `tests/test_folder_surveys.py`, whose relays prune a notice once the search has found it. It fails without the fix.

@@ -1,6 +1,6 @@
 # FI89: With pruned notices, remedies are refused although the journal is whole
 
-State: open
+State: fixed in part
 
 **Who found it.** The tester of [the rule for lost journals](../folder-rule.md#lost-and-old-journals).
 
@@ -8,6 +8,13 @@ State: open
 
 **Cause.** No journal can show that it is whole. An old copy's rejected instruction may have been retried, and have settled unseen.
 
-**Why it is open.** No fix has been tried. The survey takes all time up to now for unseen, and could bound that by its oldest notice. Until then, send the correction without a link, or agree on a `CmonId`.
+**Fix.** The unseen time ends at the member's oldest notice, and no longer now. That alone would double a trade whose match is pruned and which has settled since, as it is in no list. So the ends in the notices count like listed obligations, and the notices are read up to a height after that list.
 
-**Test.** `a_rejected_instruction_can_be_corrected` in `tests/test_pruned_journals.py`, which is expected to fail.
+**What is open.** A settlement date before that notice, as when a member has no notice left from before today's. Send the correction without a link, or agree on a `CmonId`.
+
+| Option (on paper) | Why not |
+|---|---|
+| Trust the journal if its rejection is later than the pruning | The trade may have settled under a lost journal, and its file have failed for another reason since |
+| Bound the time by the validators' oldest block | That has no proof, and a validator may have gaps. It needs a new read on which f+1 agree |
+
+**Test.** `test_what_fell_due_after_the_oldest_notice_can_be_corrected` in `tests/test_folder_surveys.py` fails without the fix, and the next test there with the bound alone. `a_rejected_instruction_can_be_corrected` in `tests/test_pruned_journals.py` is expected to fail.

@@ -8,6 +8,13 @@ State: open
 
 **Cause.** A run first needs the fate of each signed envelope. That is probably [U8](u8-expiry-after-pruning.md).
 
-**Why it is open.** No fix has been tried. Once the envelope has expired, the survey could take its sides for foreign ones. Moving the journal away does that, with the risks of a lost one.
+**Why it is open.** Two fixes were weighed, and the first was tried by cutting the envelope's line from the journal.
+
+| Option | Verdict |
+|---|---|
+| Drop the envelope's rows, and let the survey find its sides | With pruned notices, the matched side failed as a duplicate and a new file went. But if its file was archived, it was advised as rejected: that was [FI97](fi97-sent-file-advised-as-unsent.md), and remains for a trade that has settled. The client also gives one verdict for a pruned fate and for an outage, so a whole journal would get the risks of an old one after any long outage |
+| Sign the same rows again, since the ledger takes each side once (on paper) | A row that had failed would go beside its later correction |
+
+The first needs a verdict by which f+1 validators say that they have pruned the fate. Until then, move the journal away, with the risks of a lost one.
 
 **Test.** `a_copy_that_ends_in_an_envelope_goes_on` in `tests/test_pruned_journals.py`, which is expected to fail.

@@ -1,6 +1,6 @@
 # FI95: After a lost journal, a rejected file is sent as new
 
-State: open
+State: fixed in part
 
 **Who found it.** The developer of [the rule for lost journals](../folder-rule.md#lost-and-old-journals).
 
@@ -8,6 +8,16 @@ State: open
 
 **Cause.** A message that the ledger never accepted leaves no trace there.
 
-**Why it is open.** A folder with only such a file and no journal is the same as a new one, so no rule can hold the file back.
+| Option | Verdict |
+|---|---|
+| Search the blocks for the failure (on paper) | It means reading all members' blocks, and a message that was refused unsent is in none |
+| Read the rejections in `--out` (on paper) | The member may move or delete them, and `--out` is optional |
+| Have each new journal wait for the member's word (on paper) | It refuses every first run |
+| Note rejections under the user's home, by content (on paper) | It refuses a file that the member has moved to another folder to try it again |
+| The same, for each folder's path | Built |
 
-**Test.** `test_a_rejected_file_is_not_sent_because_the_journal_is_lost` in `tests/test_lost_journals.py`, which is expected to fail.
+**Fix.** [The note](../folder-rule.md#the-note) has the hash of each rejected instruction. One that is in it, and is new to the journal, is refused until `--again`.
+
+**What is open.** The note can be lost with the journal, and another user, machine or path has none. Nor has it what 0.4.0 rejected, or what a killed run did, until the next run. A folder with only such a file is then the same as a new one, so no rule can hold the file back.
+
+**Test.** `test_a_rejected_file_is_not_sent_because_the_journal_is_lost` in `tests/test_lost_journals.py` fails without the fix. `test_nor_because_the_users_home_is_lost_with_it` is expected to fail.
