@@ -3,10 +3,11 @@
 use anyhow::{Context, Result};
 use serde::Serialize;
 use serde_json::json;
-use tallyrun_client::ReadError;
+use tallyrun_client::{Failure, ReadError};
 use tallyrun_protocol::{
     CertifiedNotice, Change, DatedEnd, Digest, End, Ending, Event, Height, Obligation, PartyId,
-    Posting, What, api::PartyStatus,
+    Posting, What,
+    api::{Code, PartyStatus, Problem},
 };
 
 use crate::{
@@ -96,12 +97,15 @@ pub(crate) async fn wait(
         };
         let certified = match session.client.ending_by_id(id_of_end, session.timeout).await {
             Err(ReadError::TimedOut(failure)) => {
+                let advice = match &failure {
+                    Some(Failure::Refused(Problem { code: Code::Pruned, message, .. })) => {
+                        format!("no end is known: {message}. If it is still pending, wait with")
+                    }
+                    Some(last) => format!("no end is known yet (last: {last}). To go on waiting"),
+                    None => "no end is known yet. To go on waiting".into(),
+                };
+                let text = format!("{advice}:\n  tallyrun ending {words}");
                 let failure = failure.map(|failure| failure.to_string());
-                let last =
-                    failure.as_ref().map(|last| format!(" (last: {last})")).unwrap_or_default();
-                let text = format!(
-                    "no end is known yet{last}. To go on waiting:\n  tallyrun ending {words}"
-                );
                 output.print(&json!({ "id": id, "end": null, "last_failure": failure }), text);
                 return Ok(Exit::NotKnown);
             }

@@ -56,6 +56,7 @@ mod seconds;
 mod signable;
 mod signer;
 mod submit;
+mod unsearched;
 mod url;
 mod verifier;
 mod watcher;
