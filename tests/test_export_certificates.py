@@ -10,12 +10,17 @@ from pathlib import Path
 import pytest
 
 from devnet import Devnet, eventually
-from known_issue import KnownIssue
 from readers import Postgres, ask
 from test_export_connections import export_once
 
 AUTHORITY, PLAIN = "basicConstraints=critical,CA:true", "basicConstraints=CA:false"
 SERVER = f"{PLAIN}\nsubjectAltName=DNS:localhost"
+ODD_ROOTS = {
+    "ancient": "",
+    "signer": "keyUsage=keyCertSign",
+    "mute": f"{AUTHORITY}\nkeyUsage=digitalSignature",
+    "postal": f"{AUTHORITY}\nextendedKeyUsage=emailProtection",
+}
 # Each with its common name, issuer, extensions and days. One without extensions is of version 1.
 CERTIFICATES = {
     "root": ("root", "root", AUTHORITY, 9),
@@ -36,6 +41,15 @@ CERTIFICATES = {
     "leaf": ("leaf", "root", PLAIN, 9),
     "by-leaf": ("localhost", "leaf", "", 9),
     "by-other": ("localhost", "other", "", 9),
+    "pinned": ("localhost", "pinned", SERVER, 9),
+    "stale": ("stale", "root", AUTHORITY, -1),
+    "by-stale": ("localhost", "stale", SERVER, 9),
+    "lower": ("lower", "middle", AUTHORITY, 9),
+    "by-lower": ("localhost", "lower", SERVER, 9),
+    "rekeyed": ("root", "root", f"{AUTHORITY}\nauthorityKeyIdentifier=keyid:always", 9),
+    "by-rekeyed": ("localhost", "rekeyed", SERVER, 9),
+    **{name: (name, name, extensions, 9) for name, extensions in ODD_ROOTS.items()},
+    **{f"by-{name}": ("localhost", name, SERVER, 9) for name in ODD_ROOTS},
 }
 TAKEN = [("sound", "root"), ("by-middle", "root")]
 REFUSED = [("self", "manual"), ("expired", "expired"), ("misnamed", "misnamed")]
@@ -70,18 +84,20 @@ def folder():
 
 @pytest.fixture(scope="module")
 def verdicts(network, folder):
-    """Whether `psql` and the export take a server's certificate, under an authority's file."""
+    """Whether `psql` and the export take a server's certificate, with these in their file."""
     files = [f"ssl_{it}_file={folder}/root.chain" for it in ("cert", "key")]
     with contextlib.closing(Postgres("ssl=on", *files)) as postgres:
         books = postgres.create()
 
-        def judge(own: str, authority: str) -> tuple[bool, bool]:
+        def judge(own: str, authorities: str) -> tuple[bool, bool]:
+            bundle = "".join((folder / f"{it}.pem").read_text() for it in authorities.split())
+            (folder / "bundle").write_text(bundle)
             plain, chain = f"{books}?sslmode=disable", f"{folder}/{own}.chain"
             for it in "cert", "key":
                 ask(plain, f"ALTER SYSTEM SET ssl_{it}_file = '{chain}'")
             ask(plain, "SELECT pg_reload_conf()")
             eventually(lambda: ask(plain, "SHOW ssl_cert_file") == chain)
-            url = f"{books}?sslmode=verify-full&sslrootcert={folder}/{authority}.pem"
+            url = f"{books}?sslmode=verify-full&sslrootcert={folder}/bundle"
             status, errors = export_once(network, url)
             assert status == 0 or "certificate" in errors, errors
             return subprocess.call(["psql", url, "-Xqc", ""]) == 0, status == 0
@@ -94,10 +110,25 @@ def test_it_judges_a_certificate_as_psql_does(verdicts):
         assert verdicts(*case) == (case in TAKEN,) * 2, case
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="EX52")
-@pytest.mark.parametrize("authority", ["lapsed", "lay", "middle"])
-def test_it_judges_the_named_authority_as_psql_does(verdicts, authority):
-    by_psql, by_the_export = verdicts(f"by-{authority}", authority)
-    assert not by_psql
-    if by_the_export:
-        raise KnownIssue
+@pytest.mark.parametrize(
+    ("own", "authorities", "is_taken"),
+    [
+        ("by-lapsed", "lapsed", False),
+        ("by-lapsed", "lapsed root", False),
+        ("sound", "lapsed root", True),
+        ("by-lay", "lay", False),
+        ("pinned", "pinned", True),
+        ("by-middle", "middle", False),
+        ("by-middle", "middle twin", False),
+        ("by-lower", "middle root", True),
+        ("by-stale", "stale root", False),
+        ("by-leaf", "leaf root", False),
+        ("by-rekeyed", "rekeyed", False),
+        ("by-ancient", "ancient", True),
+        ("by-signer", "signer", True),
+        ("by-mute", "mute", False),
+        ("by-postal", "postal", False),
+    ],
+)
+def test_it_judges_the_named_authority_as_psql_does(verdicts, own, authorities, is_taken):
+    assert verdicts(own, authorities) == (is_taken, is_taken)

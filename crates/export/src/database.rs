@@ -1,5 +1,6 @@
 //! Connecting to PostgreSQL, and loading rows into it in bulk.
 
+mod authorities;
 mod connection;
 mod hosts;
 mod options;
