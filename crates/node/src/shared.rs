@@ -11,6 +11,7 @@
 //! | `releases` | `ordering` | `api` |
 //! | `registry` | `execute` | `api` |
 //! | `snapshot_search` | `transfer` | `api` |
+//! | `given_up` | `backfill` | `api` |
 //!
 //! And these are *meeting places*, where one thread leaves something for another:
 //!
@@ -48,7 +49,7 @@ use crate::{
     setup::identity::Identity,
     snapshots::{SnapshotStore, writer},
     sync::rival_ends::Judge,
-    sync::{epochs, queries, snapshots::state_sync},
+    sync::{backfill::given_up::GivenUp, epochs, queries, snapshots::state_sync},
     upgrade::releases::Releases,
 };
 
@@ -64,6 +65,7 @@ pub(crate) struct Dealt {
     pub epochs: epochs::Handles,
     pub api: api::shared::Shared,
     pub mending_trouble: Writer<Option<String>>,
+    pub given_up: Writer<GivenUp>,
 }
 
 pub(crate) fn deal(
@@ -85,6 +87,7 @@ pub(crate) fn deal(
 
     let (node_status, snapshot_search) = (Writer::default(), Writer::default());
     let (pruning_trouble, mending_trouble) = (Writer::default(), Writer::default());
+    let given_up = Writer::default();
     let registry = Writer::new(Arc::new(Registry::new(&genesis)?));
     let releases = Releases::default();
     let latest = Arc::<Mutex<Latest>>::default();
@@ -125,6 +128,7 @@ pub(crate) fn deal(
             registry: registry.reader(),
             snapshot_search: snapshot_search.reader(),
             history_troubles: [pruning_trouble.reader(), mending_trouble.reader()],
+            given_up: given_up.reader(),
             old_blocks: api::old_blocks::cache(),
             tickets: tickets.clone(),
             holds: holds.clone(),
@@ -168,6 +172,7 @@ pub(crate) fn deal(
         },
         signatures: sigverify.clone(),
         mending_trouble,
+        given_up,
         snapshots: writer::Handles {
             trouble: pruning_trouble,
             genesis: genesis.clone(),

@@ -3,7 +3,7 @@
 use serde::Deserialize;
 use tallyrun_protocol::{
     CertifiedNotice, Digest, Height, Notice, PartyId,
-    api::{Code, NOTICES_PAGE_BYTES, PendingInstruction, PendingSide, Problem, Whose},
+    api::{NOTICES_PAGE_BYTES, PendingInstruction, PendingSide, Problem, Whose},
     codec,
 };
 use tokio::time::timeout_at;
@@ -15,7 +15,7 @@ use super::{
     history, lists,
     reply::Reply,
 };
-use crate::{certification::ExecutedBlock, clients::problem::refuse};
+use crate::certification::ExecutedBlock;
 
 #[derive(Clone, Copy, Default, Deserialize)]
 #[serde(default)]
@@ -130,8 +130,7 @@ async fn notice(
         None => history::search_notices(caller, Notice::id(member, number), look).await?,
         recent => recent,
     };
-    let lacking = || refuse(Code::Pruned, format!("this validator lacks notice {number}"));
-    let (block, position) = found.ok_or_else(lacking)?;
+    let (block, position) = found.ok_or_else(|| history::lacks_notice(shared, number))?;
     if !is_first && !block.is_certified() {
         return Ok(None);
     }
