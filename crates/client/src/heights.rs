@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use tallyrun_protocol::{AccountId, Height};
+use tallyrun_protocol::{AccountId, Height, timing::BLOCK_INTERVAL_MS};
 use tokio::time::{sleep, timeout};
 
 use crate::{Client, Failure, ReadError, locks::Mutex, read::patience};
@@ -11,12 +11,19 @@ use crate::{Client, Failure, ReadError, locks::Mutex, read::patience};
 impl Client {
     /// A certified height that is no lower than any which was certified before the call. A validator
     /// may be cut off or lie, so this takes a quorum, or else all of the client's addresses. Unless those are
-    /// [by seat](crate::Config::by_seat), it also takes all but f of them.
+    /// [by seat](crate::Config::by_seat), it also takes all but f of them. With the addresses of a quorum,
+    /// it fails while the chain stands still.
     pub async fn present_height(&self, within: Duration) -> Result<Height, ReadError> {
         let last_failure = Mutex::new(None);
         let ask = async |validator| {
             self.ask_account(validator, AccountId(0), Height(0)).await?;
-            self.ask_status(validator).await
+            let status = self.ask_status(validator).await?;
+            // A quorum has an honest endorser of each certified block, but that may never have got the
+            // certificate. It has seen the block, though. A liar's false height costs only its own voice.
+            if self.0.confirmer.voices.len() >= self.committee().quorum() {
+                self.await_proof_of(status.proposed, validator).await?;
+            }
+            Ok(status)
         };
         let persist = async |validator| loop {
             match ask(validator).await {
@@ -53,6 +60,20 @@ impl Client {
             // Each of their answers has raised it.
             Ok(heard) => heard.map(|()| self.0.verifier.memory().height()),
             Err(_) => Err(ReadError::after(self.0.explain(last_failure.lock().take()))),
+        }
+    }
+
+    /// Ends once this validator, or any other, has proven a height that is no lower.
+    async fn await_proof_of(&self, height: Height, validator: usize) -> Result<(), Failure> {
+        let by_another = async {
+            while self.0.verifier.memory().height() < height {
+                sleep(Duration::from_millis(BLOCK_INTERVAL_MS)).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = by_another => Ok(()),
+            read = self.ask_account(validator, AccountId(0), height) => read.map(drop),
         }
     }
 

@@ -191,6 +191,25 @@ async fn the_present_height_is_not_that_of_a_home_which_is_cut_off() {
     client_of([3, 1, TOP, TOP], silent).present_height(AMPLE).await.unwrap_err();
 }
 
+/// The fourth, which is silent, may have made a certificate of the others' endorsements.
+#[tokio::test(start_paused = true)]
+async fn the_present_height_is_not_below_a_block_that_may_have_been_certified() {
+    let client_where = |claims: [Option<u64>; 4]| {
+        let status = status_of(&Chain::new(&genesis()));
+        client_of([TOP; 4], move |address, path: &str| match claims[address] {
+            None => Some(Answer::Never),
+            Some(proposed) => (path == "/v1/status").then(|| {
+                let validator = ValidatorId(address as u16);
+                Answer::of(&Status { validator, proposed: Height(proposed), ..status.clone() })
+            }),
+        })
+    };
+    let stalled = client_where([Some(TOP + 1), Some(TOP + 1), Some(TOP), None]);
+    stalled.present_height(AMPLE).await.unwrap_err();
+    let beside_a_liar = client_where([Some(u64::MAX), Some(TOP), Some(TOP), Some(TOP)]);
+    assert_eq!(beside_a_liar.present_height(AMPLE).await, Ok(Height(TOP)));
+}
+
 #[tokio::test(start_paused = true)]
 async fn the_present_height_counts_no_host_twice() {
     // The first is cut off, and so is the host at the next two addresses, which names its own seat at
