@@ -71,6 +71,25 @@ with t.Pkcs11Signer(sys.argv[1]) as signer:
     work()
 """
 
+FAILING_SIGNER = """
+import pathlib, pytest
+pin = pathlib.Path(sys.argv[1].rpartition("file:")[2])
+signer, right = t.Pkcs11Signer(sys.argv[1]), pin.read_text()
+def fail(reason):
+    with pytest.raises(t.SignerError, match=reason):
+        signer.sign(bytes(32))
+def recover():
+    pin.unlink()
+    fail("cannot read")
+    pin.write_text(right)
+    signer.sign(bytes(32))
+def refused_once():
+    pin.write_text("000000")
+    in_turns(1, lambda: fail("incorrect, and a token locks"))
+    in_turns(2, lambda: fail("incorrect, and is not tried again"))
+    signer.sign(bytes(32))
+"""
+
 
 def run(program: str, argument: object) -> None:
     command = [sys.executable, "-c", PRELUDE + program, str(argument)]
@@ -99,7 +118,15 @@ def test_a_worker_can_use_an_unused_blocking_client_and_is_refused_a_used_one(ne
     run(BLOCKING_CLIENTS, network.folder)
 
 
-@pytest.mark.parametrize("program", [SIGNERS, INHERITED_SIGNER], ids=["own", "inherited"])
+PROGRAMS = {
+    "own": SIGNERS,
+    "inherited": INHERITED_SIGNER,
+    "after a failure": f"{FAILING_SIGNER}in_turns(1, recover)",
+    "but never with a refused pin": f"{FAILING_SIGNER}refused_once()",
+}
+
+
+@pytest.mark.parametrize("program", PROGRAMS.values(), ids=PROGRAMS)
 def test_a_worker_opens_a_token_that_its_parent_has_opened(tmp_path, monkeypatch, program):
     uri = hsm.Token(tmp_path, monkeypatch).new_key("desk")
     with open(tmp_path / "softhsm.conf", "a") as settings:

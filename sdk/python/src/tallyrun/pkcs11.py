@@ -1,6 +1,7 @@
 """A party's key that stays in a hardware security module."""
 
 import json
+import mmap
 import os
 from concurrent.futures import Future
 from typing import Any, Self
@@ -12,6 +13,7 @@ from .keys import NAMESPACE, prove, sign_pass
 from .parties import KeyUse, ProvenKey
 
 _TOKEN = 1
+_WRONG_PIN = "the PIN is incorrect"
 
 
 class Pkcs11Signer:
@@ -26,6 +28,8 @@ class Pkcs11Signer:
         self._uri: str | None = uri
         # By process, since a session's thread does not survive a fork.
         self._sessions: dict[int, Future[tuple[_native.Bridge, bytes]]] = {}
+        # Shared with all forks, because a token locks after a few wrong PINs.
+        self._pin_was_refused = mmap.mmap(-1, 1)
         _, self.public = self._session()
 
     def __enter__(self) -> Self:
@@ -46,7 +50,7 @@ class Pkcs11Signer:
         """Signs a digest, such as an envelope's id."""
         message = (NAMESPACE + signed).hex()
         bridge, _ = self._session()
-        return bytes.fromhex(_request(bridge, "sign_in_token", token=_TOKEN, message=message))
+        return self._ask_token(bridge, "sign_in_token", token=_TOKEN, message=message)
 
     def prove(self, network: bytes, usage: KeyUse) -> ProvenKey:
         """As ``SecretKey.prove``."""
@@ -57,13 +61,14 @@ class Pkcs11Signer:
         return sign_pass(self, network, expiry, url)
 
     def _session(self) -> tuple[_native.Bridge, bytes]:
-        """Each process tries once, because a token locks after a few wrong PINs."""
+        """Threads share one attempt to open it. If that fails, the next call makes another."""
         new: Future[tuple[_native.Bridge, bytes]] = Future()
         session = self._sessions.setdefault(os.getpid(), new)
         if session is new:
             try:
                 new.set_result(self._open())
             except BaseException as error:
+                del self._sessions[os.getpid()]
                 new.set_exception(error)
                 raise
         return session.result()
@@ -71,8 +76,18 @@ class Pkcs11Signer:
     def _open(self) -> tuple[_native.Bridge, bytes]:
         if self._uri is None:
             raise SignerError("the signer is closed")
+        if self._pin_was_refused[0]:
+            raise SignerError(f"{_WRONG_PIN}, and is not tried again; make a new signer")
         bridge = _native.Bridge()
-        return bridge, bytes.fromhex(_request(bridge, "open_token", id=_TOKEN, location=self._uri))
+        return bridge, self._ask_token(bridge, "open_token", id=_TOKEN, location=self._uri)
+
+    def _ask_token(self, bridge: _native.Bridge, name: str, **fields: object) -> bytes:
+        try:
+            return bytes.fromhex(_request(bridge, name, **fields))
+        except SignerError as error:
+            if _WRONG_PIN in str(error):
+                self._pin_was_refused[0] = 1
+            raise
 
 
 def _request(bridge: _native.Bridge, name: str, **fields: object) -> Any:
