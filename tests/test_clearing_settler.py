@@ -327,7 +327,7 @@ def test_a_gain_is_not_planned_before_a_loss_falls_due(desk):
 
 def test_no_command_gives_up_a_nets_honest_trades_unless_it_is_told_to(desk):
     honest, stolen = (t.Book(120, HOUSE, 121, 10, t.CASH, it, desk.date) for it in (1_000_00, 1))
-    others = [replace(stolen, settle_at=desk.date + later) for later in (1, 2)]
+    others = [replace(stolen, settle_at=desk.date + later) for later in (1, 2, 3)]
     desk.send([honest, stolen, *others], VENUE)
 
     def stop(book):
@@ -338,12 +338,20 @@ def test_no_command_gives_up_a_nets_honest_trades_unless_it_is_told_to(desk):
         (desk.network.folder / f"{mark}.csv").write_text(rows)
         return f"submit {mark}.csv {desk.key(20)}"
 
-    for words in stop(honest), stop_by_file(honest, "stopped"), stop(others[0]):
+    def stop_by_draft(book):
+        draft, signer = f"{book.net.hex()}.json", t.SecretKey.development(20).public.hex()
+        drafting = stop(book).replace(desk.key(20), desk.key(21))
+        desk.run(f"{drafting} --all-trades --cosigner {signer} --draft {draft}")
+        return f"sign {draft} --id {desk.json(f'sign {draft}', (6,))['id']} {desk.key(20)}"
+
+    unasked = stop(honest), stop_by_file(honest, "stopped"), stop_by_draft(honest), stop(others[0])
+    for words in unasked:
         assert "gives up every trade" in desk.complaint(words)
     desk.run(f"{stop(others[0])} --all-trades")
     desk.run(stop_by_file(others[1], "stopped_all"))
+    desk.run(f"{stop_by_draft(others[2])} --all-trades")
     desk.fund({(120, t.CASH): 1})  # So that the list is no older than the stops.
-    assert [it.high.mark for it in desk.owed()] == [t.Mark.NONE, *[t.Mark.STOPPED] * 2]
+    assert [it.high.mark for it in desk.owed()] == [t.Mark.NONE, *[t.Mark.STOPPED] * 3]
 
 
 @pytest.mark.xfail(strict=True, raises=KnownIssue, reason="U10")

@@ -276,9 +276,11 @@ impl Claim {
             Self::QuantityIn(written) => check_asset("asset", written, owed.asset, assets),
             Self::CashIn(written) => check_asset("currency", written, owed.currency, assets),
             Self::NoStopBy(member) => check_no_stop(owed, member),
-            Self::OneTradeOf(member) => {
-                check_one_trade(owed, member, "write the mark `stopped_all`")
-            }
+            Self::OneTradeOf(member) => check_one_trade(
+                owed,
+                member,
+                "write the mark `stopped_all`, or give `sign` `--all-trades`",
+            ),
         }
     }
 }
