@@ -2,13 +2,14 @@
 
 import contextlib
 import csv
+from dataclasses import replace
 
 import pytest
 
 import tallyrun as t
 from desk import ISSUER, VENUE, open_desk
 from devnet import eventually
-from readers import Postgres
+from readers import Postgres, ask
 from tallyrun._codec import U64, encode
 from tallyrun._hashing import digest
 
@@ -149,3 +150,26 @@ def test_two_unpaid_dividends_from_two_machines_share_no_claim(company):
         company.change_machines()
     [claim] = company.claims("ordinary")
     assert claim not in company.claims("special")
+
+
+def test_the_search_for_claims_that_were_sent_reads_no_index_once_for_each(company):
+    desk, books, count = company.desk, company.books, 10_000
+    sales = [replace(company.sale, quantity=1, settle_at=desk.date + 1 + n) for n in range(count)]
+    company.time = max(it.proof.checkpoint.time for it in desk.send(sales, VENUE))
+    eventually(lambda: desk.client.account(0).proof.checkpoint.time > company.time)
+    for words in f"{company.dividend(101, 'one')} --event Q1", "submit one/claims-2.csv":
+        desk.run(f"export --once --postgres {books}")
+        ask(books, "ANALYZE")
+        desk.run(words)
+    desk.run(f"export --once --postgres {books}")
+    ask(books, "ANALYZE")
+
+    def entries_read():
+        others = "backend_type = 'client backend' AND pid <> pg_backend_pid()"
+        eventually(lambda: not ask(books, f"SELECT pid FROM pg_stat_activity WHERE {others}"))
+        read = "SELECT sum(idx_tup_read) FROM pg_stat_user_indexes"
+        return int(ask(books, f"{read} WHERE relname = 'written_transactions'"))
+
+    before = entries_read()
+    desk.run(f"{company.dividend(101, 'two')} --event Q1")
+    assert entries_read() - before < 100 * count

@@ -62,10 +62,12 @@ impl Dividend {
         let own = event.map(suffix);
         let stems =
             [std::slice::from_ref(&self.stems.payment), &self.stems.claims].concat().join(",");
+        // Adding 0 keeps the planner from going through the index of heights for each stem, as it does in the view.
         let query = format!(
             "SELECT stem, reference FROM unnest('{{{stems}}}'::text[]) AS stem, LATERAL (
-                 SELECT DISTINCT reference FROM transactions
+                 SELECT DISTINCT reference FROM written_transactions
                  WHERE reference BETWEEN stem AND stem || '~'
+                   AND height + 0 <= (SELECT height FROM progress)
                    AND outcome IN ('settled', 'pending', 'matched')) AS sent ORDER BY 1, 2"
         );
         for sent in export.rows::<Sent>(&query).await?.chunk_by(|one, next| one.stem == next.stem) {
