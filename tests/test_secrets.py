@@ -12,6 +12,7 @@ import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
 
+import pytest
 import tomli_w
 import trustme
 
@@ -221,3 +222,9 @@ def test_a_pins_file_in_place_of_another_is_not_quoted(tmp_path):
             command, _ = case(words, "pin")
             done = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
             assert done.returncode == 1 and "271828" not in done.stderr
+
+
+@pytest.mark.parametrize("name", ["password", "passwd", "pwd"])
+def test_a_stray_connection_string_is_not_repeated(name):
+    run = subprocess.run([TALLYRUN, "export", f"host=x {name}={MARK}"], capture_output=True)
+    assert run.returncode == 2 and b"(hidden)" in run.stderr and MARK.encode() not in run.stderr

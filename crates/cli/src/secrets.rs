@@ -51,7 +51,9 @@ fn value_of(word: &str) -> &str {
 fn holds_one(value: &str) -> bool {
     let plain = value.to_lowercase().replace(' ', "");
     is_url_with_password(value)
-        || ["password=", "pin-value=", "seed=\""].iter().any(|sign| plain.contains(sign))
+        || ["password=", "passwd=", "pwd=", "pin-value=", "seed=\""]
+            .iter()
+            .any(|sign| plain.contains(sign))
 }
 
 fn is_url_with_password(text: &str) -> bool {
