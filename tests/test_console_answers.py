@@ -219,6 +219,24 @@ def test_nor_does_a_net_that_is_marked_and_booked_into_meanwhile(desk, page):
     assert rows(page, "funding").all_inner_texts() == []
 
 
+def test_a_need_is_not_called_exact_if_bookings_meanwhile_cancel_out(desk, page):
+    ours, theirs = desk.empty_accounts(86, 87)
+    tomorrow = in_seconds(DAY)
+    sale = t.Book(ours, theirs, 5, 60, t.CASH, 60, tomorrow)
+    desk.network.get(0, f"/v1/parties?min_height={desk.send([sale], VENUE)[0].height}")
+
+    def buy_back_and_sell_again(route):
+        desk.send([t.Book(theirs, ours, 5, 60, t.CASH, 60, tomorrow)], VENUE)
+        between = route.fetch()
+        desk.network.get(0, f"/v1/parties?min_height={desk.send([sale], VENUE)[0].height}")
+        route.fulfill(response=between)
+
+    draw_once_at(desk, page, tomorrow)
+    page.route(f"**/v1/accounts/{ours}?*", buy_back_and_sell_again, times=1)
+    page.goto(f"{desk.network.urls[0]}/member.html?member=86")
+    expect(page.locator("#funding")).to_contain_text("it is not exact")
+
+
 def test_a_member_with_long_lists_is_told_of_news_and_of_a_dead_validator(desk, page):
     """The page's date stands still and its long timers never fire, so its pause never ends."""
     book_nets(desk, 40, range(41, 71), 1_000)

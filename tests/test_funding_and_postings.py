@@ -113,6 +113,22 @@ def test_a_net_that_is_marked_and_booked_into_during_a_reading_feigns_no_need(de
     assert not answer["exact"]
 
 
+def test_a_need_is_not_exact_if_bookings_during_the_reading_cancel_out(desk):
+    (ours, theirs), date = offices(desk, 32, 33), in_seconds(3_000)
+    sale = t.Book(ours.account, theirs.account, 5, 60, t.CASH, 60, date)
+    heights = [desk.send([sale], VENUE)[0].height]
+    steps = iter([None, t.Book(theirs.account, ours.account, 5, 60, t.CASH, 60, date), sale])
+
+    def book():
+        if step := next(steps, None):
+            heights.append(desk.send([step], VENUE)[0].height)
+        return heights[-1]
+
+    with overtaken(desk, ("/v1/obligations", f"/v1/accounts/{ours.account}?"), book) as network:
+        answer = desk.json(f"obligations {ours.member} --funding --until {date} {network}")
+    assert len(heights) == 3 and not answer["exact"]
+
+
 def test_a_statement_names_the_cash_of_a_currency_without_a_code(desk):
     seller, buyer = offices(desk, 5, 6)
     desk.run(f"upkeep create-asset USDC --issuer {ISSUER} --decimals 2")

@@ -591,3 +591,6 @@ The letters of these ids name the part that was being tested.
 | [LE36](le36-sign-stops-a-whole-net.md) | `sign` stopped a net of several trades unasked | fixed |
 | [CL56](cl56-worker-dead-after-one-failure.md) | A forked worker's signer never recovered from one failure | fixed |
 | [CL57](cl57-forks-repeat-a-refused-pin.md) | Each forked worker tried a refused PIN again | fixed |
+| [CL58](cl58-stray-pwd.md) | A stray argument with `pwd=` was repeated in an error | fixed |
+| [CN33](cn33-bookings-that-cancel-out.md) | `--funding` called a need exact although bookings had cancelled out meanwhile | fixed |
+| [FI110](fi110-search-for-sent-claims.md) | The search for claims that were sent took quadratic time | fixed |

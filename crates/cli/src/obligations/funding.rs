@@ -33,7 +33,7 @@ struct Reading {
     count: usize,
     /// What each gives, gets, has and needs.
     positions: BTreeMap<(AccountId, AssetId), [u128; 4]>,
-    /// Otherwise the needs are the least that there were.
+    /// Otherwise the needs are the least that there were, unless a net has grown both ways.
     is_exact: bool,
 }
 
@@ -99,7 +99,11 @@ fn add_possible_cover(
         let Sums { gets, .. } = sums.entry(position).or_default();
         *gets = gets.saturating_add(gain.unsigned_abs());
     }
+    // Bookings in both directions can cancel out, and an account may have been read between them.
+    let is_booked = gap.owed.trades > gap.before.map_or(0, |before| before.trades) + 1;
+    let is_read = |account| heights.get(&account).is_some_and(is_unsure);
     growth.is_empty()
+        && !(is_booked && (is_read(gap.owed.low.account) || is_read(gap.owed.high.account)))
 }
 
 async fn count_notices(member: PartyId, session: &Session) -> Result<u64> {
@@ -200,7 +204,7 @@ pub(super) async fn show(
     output::note(format!("at height {height}, as one validator says"));
     if !is_exact {
         output::note(
-            "trades that matched during this reading count only in your favour, so more may be needed",
+            "trades matched during this reading, so it is not exact, and more may be needed",
         );
     }
     let text =

@@ -73,11 +73,14 @@ async function possibleCover(listed, isSummed, books) {
     const known = first.get(id) ?? sights[0].obligation;
     if (!isSummed(known)) continue;
     const growth = new Map();
+    // Bookings in both directions can cancel out, and an account may have been read between them.
+    let hasSeveral = false;
     for (const account of new Set([known.low.account, known.high.account])) {
       const next = sights.find(({ height }) => height > books.account(account)?.height);
       // One that settles was due when it was last seen, and could not grow.
       if (!next || next.change === "settled") continue;
       const before = books.whenRead(known, account);
+      hasSeveral ||= Number(next.obligation.trades) > Number(before?.trades ?? 0) + 1;
       const undone = before ? gains(before).map((it) => ({ ...it, gain: -it.gain })) : [];
       for (const { side, asset, gain } of [...undone, ...gains(next.obligation)]) {
         const key = `${account} ${asset}`;
@@ -85,7 +88,7 @@ async function possibleCover(listed, isSummed, books) {
       }
     }
     for (const [key, gain] of growth) {
-      if (gain !== 0n) cover.set(key, (cover.get(key) ?? 0n) + (gain > 0n ? gain : 0n));
+      if (gain !== 0n || hasSeveral) cover.set(key, (cover.get(key) ?? 0n) + (gain > 0n ? gain : 0n));
     }
   }
   return cover;

@@ -9,7 +9,7 @@ const ROWS = 50;
 const MOST_ACCOUNTS = 200;
 const DAY_MS = 86_400_000;
 const ABOUT_NETS = "Nets keep no references or trade ids. Find them by counterparty, account or symbol.";
-const MAY_NEED_MORE = "Trades that matched during this reading count only in your favour, so more may be needed.";
+const MAY_NEED_MORE = "Trades matched during this reading, so it is not exact, and more may be needed.";
 
 const quiet = (...text) => html("p", { class: "quiet" }, text);
 const figure = (...text) => html("span", { class: "amount" }, text);
