@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from devnet import Devnet, eventually
+from known_issue import KnownIssue
 from readers import Postgres, ask
 from test_export_connections import export_once
 
@@ -37,10 +38,15 @@ CERTIFICATES = {
     "lay": ("lay", "lay", PLAIN, 9),
     "by-lay": ("localhost", "lay", SERVER, 9),
     "other": ("other", "root", "", 9),
-    "forged": ("localhost", "twin", "", 9),
+    "forged": ("localhost", "twin", SERVER, 9),
     "leaf": ("leaf", "root", PLAIN, 9),
-    "by-leaf": ("localhost", "leaf", "", 9),
+    "by-leaf": ("localhost", "leaf", SERVER, 9),
     "by-other": ("localhost", "other", "", 9),
+    "elsewhere": ("localhost", "root", f"{PLAIN}\nsubjectAltName=DNS:other", 9),
+    "ended": ("localhost", "root", SERVER, -1),
+    "plain": ("localhost", "root", PLAIN, 9),
+    "old": ("localhost", "root", "", 9),
+    "far": ("localhost", "middle", "", 9),
     "pinned": ("localhost", "pinned", SERVER, 9),
     "stale": ("stale", "root", AUTHORITY, -1),
     "by-stale": ("localhost", "stale", SERVER, 9),
@@ -54,6 +60,7 @@ CERTIFICATES = {
 TAKEN = [("sound", "root"), ("by-middle", "root")]
 REFUSED = [("self", "manual"), ("expired", "expired"), ("misnamed", "misnamed")]
 REFUSED += [(it, "root") for it in ("manual", "other", "forged", "by-leaf", "by-other")]
+REFUSED += [("elsewhere", "root"), ("ended", "root")]
 
 
 @pytest.fixture(scope="module")
@@ -132,3 +139,12 @@ def test_it_judges_a_certificate_as_psql_does(verdicts):
 )
 def test_it_judges_the_named_authority_as_psql_does(verdicts, own, authorities, is_taken):
     assert verdicts(own, authorities) == (is_taken, is_taken)
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="EX38")
+@pytest.mark.parametrize("own", ["manual", "plain", "old", "far"])
+def test_it_takes_the_older_kinds_of_certificate_that_psql_takes(verdicts, own):
+    by_psql, by_the_export = verdicts(own, "manual" if own == "manual" else "root")
+    assert by_psql
+    if not by_the_export:
+        raise KnownIssue
