@@ -12,20 +12,20 @@ from folders import freeze, marks, match, offices, pending, rejected, sell
 from iso import APPLE, BAYER, TODAY
 from test_clearing_settler import edit_the_addresses, relay_before
 
-MEMBERS = itertools.count(1)
-
 
 @pytest.fixture(scope="module")
 def desk(tmp_path_factory):
     with open_desk(tmp_path_factory.mktemp("network"), "--no-settler") as desk:
         for symbol in APPLE, BAYER:
             desk.run(f"upkeep create-asset {symbol} --issuer {ISSUER}")
+        # Other modules use these fixtures too, each with a network of its own.
+        desk.unused_members = itertools.count(1)
         yield desk
 
 
 @pytest.fixture
 def pair(desk):
-    return offices(desk, next(MEMBERS), next(MEMBERS))
+    return offices(desk, next(desk.unused_members), next(desk.unused_members))
 
 
 class Sale:

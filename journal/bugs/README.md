@@ -594,3 +594,4 @@ The letters of these ids name the part that was being tested.
 | [CL58](cl58-stray-pwd.md) | A stray argument with `pwd=` was repeated in an error | fixed |
 | [CN33](cn33-bookings-that-cancel-out.md) | `--funding` called a need exact although bookings had cancelled out meanwhile | fixed |
 | [FI110](fi110-search-for-sent-claims.md) | The search for claims that were sent took quadratic time | fixed |
+| [F10](f10-modules-share-a-count.md) | Tests of folders ran out of members if one process ran two of their modules | fixed |
