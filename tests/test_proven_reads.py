@@ -124,7 +124,7 @@ UNPROVEN = {
     "instructions list now sign_at declaration ask_around confirmation resume "
     "agreed_obligations_of "
     "agreed_obligation agreed_obligations agreed_pending_sides agreed_due agreed_list "
-    "fails notices_since agreed_notices_since",
+    "fails notices_since agreed_notices_since places agreed_names page_through_obligations",
     "python": "open close sign survey instructions pending_sides obligations unverified",
     "java": "builder sign prove pendingOf pendingFor sidesOf sidesFor obligations "
     "minHeight memory close",

@@ -305,6 +305,9 @@ The letters of these ids name the part that was being tested.
 | [CL50](cl50-keys-on-one-slow-signer.md) | a Java outbox floods one signer that holds many keys | open |
 | [CL51](cl51-endless-fails.md) | a liar could feed `Client::fails` endless pages | fixed |
 | [CL52](cl52-no-proxy-with-a-port.md) | `NO_PROXY=host:port` was not matched | fixed |
+| [CL53](cl53-endless-funding.md) | a liar could feed `obligations --funding` endless pages | fixed |
+| [CL54](cl54-true-obligations-buy-false-pages.md) | each true obligation bought a liar 16 more false pages in `Client::fails` | fixed |
+| [CL55](cl55-a-twin-motion-beside-a-cut-off-home.md) | a governor whose home was cut off opened a twin motion | fixed |
 | [CN1](cn1-what-remains-shown-as-settled.md) | A block showed what remained as settled | fixed |
 | [CN2](cn2-amounts-without-decimals.md) | Amounts without their decimals, and a cancellation called settled | fixed |
 | [CN3](cn3-green-beside-a-dead-validator.md) | A member's page stayed green beside a dead validator | fixed |
@@ -500,6 +503,9 @@ The letters of these ids name the part that was being tested.
 | [OP21](op21-doubt-outlives-the-way-back.md) | A doubt from a first upgrade stopped the second | fixed |
 | [OP22](op22-offset-in-a-glitch.md) | `set-clock` during a glitch of the clocks stopped payments afterwards | fixed |
 | [OP23](op23-correction-of-all-clocks.md) | A true correction of all clocks stops payments for as long as it is large | open |
+| [OP24](op24-pruned-by-seats-that-are-gone.md) | Seats that were gone counted as having pruned a notice | fixed |
+| [OP25](op25-seats-that-are-gone-are-asked.md) | Seats that were gone were still asked, and waited for | fixed |
+| [OP26](op26-names-by-seats-that-are-gone.md) | Seats that were gone, and URLs listed twice, decided which party a name means | fixed |
 | [PR1](pr1-lost-checkpoint.md) | one skipped checkpoint made an epoch's earlier results unprovable | fixed |
 | [RE1](re1-latest.md) | After a restart, `/v1/latest` lacks the latest transactions | fixed |
 | [RE2](re2-read-in-a-stall.md) | With `execute_on = "commit"`, reads can fail during a stall | fixed |

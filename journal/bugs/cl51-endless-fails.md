@@ -9,5 +9,6 @@ State: fixed
 **Cause.** It read until a page was short, and kept to a validator that answered.
 
 **Fix.** After each 16 pages, f+1 validators must know of the last entry and its place. Otherwise it goes on at the next validator. A cap would have refused a true long list.
+A liar got round that, so [CL54](cl54-true-obligations-buy-false-pages.md) replaced it.
 
 **Test.** `a_liar_cannot_feed_the_search_for_fails_endless_pages`.

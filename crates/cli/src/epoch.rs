@@ -52,7 +52,7 @@ pub(crate) async fn show(
     while client.committee().epoch() < wanted {
         ensure!(Instant::now() < deadline, "epoch {wanted} has not begun; see `tallyrun motions`");
         sleep(PAUSE).await;
-        join_all((0..session.network.validators.len()).map(ask)).await;
+        join_all(client.places().into_iter().map(ask)).await;
     }
 
     let epochs = client.verifier().epochs();

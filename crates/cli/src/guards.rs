@@ -10,7 +10,7 @@ use tallyrun_protocol::{
     AccountId, Decision, Motion, PublicKey, Reconfiguration, Timestamp, Transaction, ValidatorId,
 };
 
-use crate::{output, session::Session};
+use crate::{output, session::Session, tolerance::QUORUM_PATIENCE};
 
 /// A draft can be written and signed without a network, so what can do without it does not wait for long.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -89,11 +89,13 @@ async fn refuse_a_twin(decision: &Decision, session: &Session) -> Result<()> {
 /// envelope can wait for its end.
 async fn lists_of_motions(session: &Session, within: Duration) -> Vec<Vec<Motion>> {
     const PATH: &str = "/v1/motions";
+    // A validator that has just been cut off has a fresh list too, but cannot serve the others' height.
+    session.client.present_height(within.min(QUORUM_PATIENCE)).await.ok();
     if let Ok(fresh) = session.client.list(PATH, within).await {
         return vec![fresh.list];
     }
     let ask = |validator| session.client.unverified(validator, PATH, within);
-    let answers = join_all((0..session.network.validators.len()).map(ask)).await;
+    let answers = join_all(session.client.places().into_iter().map(ask)).await;
     answers.iter().flatten().filter_map(|body| serde_json::from_slice(body).ok()).collect()
 }
 

@@ -5,8 +5,7 @@
 use std::{collections::HashMap, str::FromStr};
 
 use anyhow::{Context, Error, Result};
-use futures::{StreamExt, stream::FuturesUnordered};
-use tallyrun_protocol::{Genesis, PartyId, PartyName, api::PartyStatus};
+use tallyrun_protocol::{Genesis, PartyId, PartyName};
 
 use crate::{assets::Unproven, session::Session};
 
@@ -46,7 +45,8 @@ impl Party {
 }
 
 pub(crate) struct Names {
-    ids: HashMap<PartyName, PartyId>,
+    /// None for a name that validators give two ids, which takes more liars than there may be.
+    ids: HashMap<PartyName, Option<PartyId>>,
     by_id: HashMap<PartyId, PartyName>,
     /// Whether it has those of the parties that were admitted later.
     is_whole: bool,
@@ -56,34 +56,26 @@ impl Names {
     pub(crate) fn of_genesis(genesis: &Genesis) -> Self {
         let ids = genesis.parties.iter().map(|party| party.name).zip((0..).map(PartyId));
         let by_id = ids.clone().map(|(name, id)| (id, name)).collect();
-        Self { ids: ids.collect(), by_id, is_whole: false }
+        Self { ids: ids.map(|(name, id)| (name, Some(id))).collect(), by_id, is_whole: false }
     }
 
     /// The list of parties has no proof, and a false id would send an instruction or a mandate to a stranger.
     /// So a later name counts once more than f validators give it the same id. Names never change.
     pub(crate) async fn agreed(session: &Session) -> Self {
-        let (client, mut names) = (&session.client, Self::of_genesis(&session.genesis));
-        let path = format!("/v1/parties?min_height={}", client.min_height());
-        let count = session.network.validators.len();
-        let most_liars = (count - 1) / 3;
-        let ask = |validator| client.unverified(validator, &path, session.timeout);
-        let mut answers = FuturesUnordered::from_iter((0..count).map(ask));
-        let (mut votes, mut answered) = (HashMap::<_, usize>::new(), 0);
-        while answered < count - most_liars
-            && let Some(answer) = answers.next().await
-        {
-            let parse = |body: &[u8]| serde_json::from_slice::<Vec<PartyStatus>>(body).ok();
-            let Some(parties) = answer.ok().and_then(|body| parse(&body)) else { continue };
-            answered += 1;
-            for claim in parties.iter().map(|party| party.name).zip((0..).map(PartyId)) {
-                *votes.entry(claim).or_default() += 1;
-            }
+        let names = Self::of_genesis(&session.genesis);
+        match session.client.agreed_names(session.timeout).await {
+            Ok(agreed) => names.with_later(agreed),
+            Err(_) => names,
         }
-        for ((name, id), _) in votes.into_iter().filter(|&(_, votes)| votes > most_liars) {
-            names.ids.entry(name).or_insert(id);
-            names.by_id.entry(id).or_insert(name);
+    }
+
+    fn with_later(mut self, agreed: Vec<(PartyId, PartyName)>) -> Self {
+        let founders = self.by_id.len() as u64;
+        for (id, name) in agreed.into_iter().filter(|(id, _)| id.0 >= founders) {
+            self.ids.entry(name).and_modify(|known| *known = None).or_insert(Some(id));
+            self.by_id.insert(id, name);
         }
-        Self { is_whole: answered == count - most_liars, ..names }
+        Self { is_whole: true, ..self }
     }
 
     pub(crate) fn name(&self, id: PartyId) -> Option<&PartyName> {
@@ -95,11 +87,17 @@ impl Names {
             Party::Id(id) => return Ok(id),
             Party::Name(name) => name,
         };
-        self.ids.get(&name).copied().ok_or_else(|| match self.is_whole {
+        let known = self.ids.get(&name).ok_or_else(|| match self.is_whole {
             true => Error::msg(format!("no party is named `{name}`; see `tallyrun parties`")),
             false => Error::msg(Unproven(format!(
                 "the genesis has no party named `{name}`, and too few validators have listed the later ones"
             ))),
+        })?;
+        // Unproven, so that a folder keeps the message for a later run.
+        known.ok_or_else(|| {
+            Error::msg(Unproven(format!(
+                "validators give the name `{name}` two ids; give the party's id"
+            )))
         })
     }
 }
@@ -117,5 +115,15 @@ mod tests {
         let id = |text: &str| Names::of_genesis(&genesis).id(text.parse().ok()?).ok();
         assert_eq!(["7", "name:7", "member-9"].map(id), [7, 5, 9].map(|id| Some(PartyId(id))));
         assert_eq!(["birch", "", "a b"].map(id), [None; 3]);
+    }
+
+    #[test]
+    fn a_name_with_two_ids_is_refused() {
+        let listed = [(900, "elm"), (901, "oak"), (902, "elm")];
+        let listed = listed.map(|(id, name)| (PartyId(id), name.parse().unwrap()));
+        let genesis = development::genesis(1, 100, Timestamp(0));
+        let names = Names::of_genesis(&genesis).with_later(listed.into());
+        let id = |text: &str| names.id(text.parse().unwrap()).ok();
+        assert_eq!(["elm", "oak"].map(id), [None, Some(PartyId(901))]);
     }
 }

@@ -15,7 +15,7 @@ use crate::{output, session::Session};
 
 const PAUSE: Duration = Duration::from_millis(200);
 /// How long a quorum has to say how far the chain has got. Not all of them need be within this machine's reach.
-const QUORUM_PATIENCE: Duration = Duration::from_secs(3);
+pub(crate) const QUORUM_PATIENCE: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub(crate) struct Consent {

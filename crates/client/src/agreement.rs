@@ -12,13 +12,15 @@ use futures::{
 };
 use serde::de::DeserializeOwned;
 use tallyrun_protocol::{
-    Checkpoint, Digest, Height, PartyId, ValidatorId,
-    api::{ListedObligation, ObligationFilter, PendingInstruction, PendingSide, Whose},
+    Checkpoint, Digest, DuePlace, Height, PartyId, PartyName, ValidatorId,
+    api::{
+        ListedObligation, ObligationFilter, PartyStatus, PendingInstruction, PendingSide, Whose,
+    },
 };
 use tokio::{sync::OnceCell, time::sleep};
 
 use crate::{
-    Client, Failure, ReadError,
+    Client, Failure, Listed, ReadError,
     locks::Mutex,
     policy::{Fault, Page, Tally, Vote},
     read::patience,
@@ -27,6 +29,7 @@ use crate::{
 /// Before a validator is asked the same again. By then it has seen a later block.
 const PAUSE: Duration = Duration::from_millis(250);
 const IDS_AT_ONCE: usize = 32;
+const PAGES_ON_TRUST: usize = 16;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum AgreementError {
@@ -184,12 +187,82 @@ impl Client {
         };
         Ok(panel.agree(ask).await?.entries)
     }
+
+    /// Each party's name, by id. Names never change, so a state of any age from [`Self::min_height`] on will do.
+    /// A client with too few addresses for f+1 to agree takes the word of two thirds of them.
+    pub async fn agreed_names(
+        &self,
+        within: Duration,
+    ) -> Result<Vec<(PartyId, PartyName)>, AgreementError> {
+        let panel = Panel::of_any_size(self, within).await?;
+        let height = self.min_height();
+        let ask = |validator| async move {
+            let listed =
+                self.ask_list::<Vec<PartyStatus>>(validator, "/v1/parties", height).await?;
+            Ok(Page::whole((0..).map(PartyId).zip(listed.list.iter().map(|party| party.name))))
+        };
+        Ok(panel.agree(ask).await?.entries)
+    }
+
+    /// Gives `take` the [obligations](Self::obligations) page by page, until they end or a page ends at a place that
+    /// `is_far_enough`. Returns the height of the last. `within` is for each page.
+    ///
+    /// They are one validator's word. But a liar could invent pages for ever, so after the first sixteen an entry is
+    /// taken only if enough others know of it too, as for [names](Self::agreed_names).
+    pub async fn page_through_obligations(
+        &self,
+        mut filter: ObligationFilter,
+        is_far_enough: impl Fn(DuePlace) -> bool,
+        mut take: impl FnMut(Vec<ListedObligation>),
+        within: Duration,
+    ) -> Result<Height, ReadError> {
+        for _ in 0..PAGES_ON_TRUST {
+            let Listed { height, list } = self.obligations(filter, within).await?;
+            filter.after = list.get(ListedObligation::PAGE - 1).map(|last| last.place);
+            take(list);
+            if filter.after.is_none_or(&is_far_enough) {
+                return Ok(height);
+            }
+        }
+        let panel = Panel::of_any_size(self, within).await?;
+        loop {
+            let height = self.min_height();
+            let ask = |validator| async move {
+                let listed = self.ask_obligations(validator, filter, height).await?;
+                self.have_proven(validator, listed.height).await?;
+                let list = listed.list.into_iter().map(ById).collect();
+                Ok(Page::of(list, ListedObligation::PAGE, |it| it.0.place))
+            };
+            let Page { entries, end } = panel.agree(ask).await.map_err(|error| match error {
+                AgreementError::Read(error) => error,
+                AgreementError::NotReached { last, .. } => ReadError::after(last),
+                AgreementError::TooFewAddresses { .. } => ReadError::after(None),
+            })?;
+            take(entries.into_iter().map(|(_, ById(listed))| listed).collect());
+            filter.after = end;
+            if end.is_none_or(&is_far_enough) {
+                return Ok(self.min_height());
+            }
+        }
+    }
+}
+
+/// A busy net has other amounts in every answer, and is the same obligation.
+#[derive(Clone, Copy)]
+struct ById(ListedObligation);
+
+impl PartialEq for ById {
+    fn eq(&self, other: &Self) -> bool {
+        self.0.obligation.id == other.0.obligation.id
+    }
 }
 
 /// The validators that one read asks.
 struct Panel<'a> {
     client: &'a Client,
     within: Duration,
+    /// Whether two thirds of the addresses will do, if those are no more than f+1.
+    may_be_small: bool,
     seats: Vec<OnceCell<Option<ValidatorId>>>,
     /// One for each address. The first are asked first, and the rest only if those do not agree soon.
     order: Mutex<Vec<usize>>,
@@ -197,18 +270,25 @@ struct Panel<'a> {
 
 impl<'a> Panel<'a> {
     async fn of(client: &'a Client, within: Duration) -> Result<Self, AgreementError> {
+        let panel = Self::of_any_size(client, within).await?;
+        let (known, needed) =
+            (client.0.confirmer.voices.len(), client.committee().max_faulty() + 1);
+        if known < needed {
+            return Err(AgreementError::TooFewAddresses { known, needed });
+        }
+        Ok(Self { may_be_small: false, ..panel })
+    }
+
+    async fn of_any_size(client: &'a Client, within: Duration) -> Result<Self, ReadError> {
         client.ask_around(within).await?;
         let shared = &*client.0;
-        let (voices, needed) = (&shared.confirmer.voices, client.committee().max_faulty() + 1);
-        if voices.len() < needed {
-            return Err(AgreementError::TooFewAddresses { known: voices.len(), needed });
-        }
         let ranked = Vec::from_iter(shared.roster.lock().ranked(shared.ms()));
-        let mut order = voices.clone();
+        let mut order = shared.confirmer.voices.clone();
         order.sort_by_key(|voice| ranked.iter().position(|it| it == voice).unwrap_or(usize::MAX));
         Ok(Self {
             client,
             within,
+            may_be_small: true,
             seats: shared.links.iter().map(|_| OnceCell::new()).collect(),
             order: Mutex::new(order),
         })
@@ -275,6 +355,10 @@ impl<'a> Panel<'a> {
     /// Any answer may bring news of a larger committee.
     fn tally(&self) -> Tally {
         let seats = self.client.committee().max_faulty() + 1;
+        let most = self.client.0.confirmer.most();
+        if self.may_be_small && most <= seats {
+            return Tally { seats: 0, addresses: most };
+        }
         Tally { seats, addresses: seats.max(self.client.0.confirmer.needed()) }
     }
 

@@ -84,7 +84,7 @@ impl Backlog {
         let backlog = Weak::upgrade(&current).unwrap_or_else(|| {
             let list = Arc::<List>::default();
             let asker = |validator| keep_asking(client.clone(), list.clone(), validator);
-            Arc::new(Self { _askers: (0..client.0.links.len()).map(asker).collect(), list })
+            Arc::new(Self { _askers: client.places().into_iter().map(asker).collect(), list })
         });
         *current = Arc::downgrade(&backlog);
         let mut state = backlog.list.state.lock();

@@ -34,7 +34,8 @@ pub struct Confirmation {
 }
 
 pub(crate) struct Confirmer {
-    /// The place of the first URL for each address. One that is listed twice has one voice.
+    /// The place of the first URL for each address that is not gone. One that is listed twice has one voice.
+    /// The client chooses no other place for anything.
     pub voices: Vec<usize>,
     pub state: Mutex<State>,
     pub changed: Notify,
@@ -111,6 +112,11 @@ impl Confirmer {
     /// More than a third of the addresses.
     pub(crate) fn needed(&self) -> usize {
         self.voices.len() / 3 + 1
+    }
+
+    /// So many addresses can be waited for, since the rest may all be down.
+    pub(crate) fn most(&self) -> usize {
+        self.voices.len() - (self.voices.len() - 1) / 3
     }
 
     /// Forgets all that the addresses have said, since a trusted checkpoint has begun this epoch.

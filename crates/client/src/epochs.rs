@@ -73,7 +73,7 @@ impl Client {
             }
             Some(())
         };
-        let asked = FuturesUnordered::from_iter((0..self.0.links.len()).map(ask));
+        let asked = FuturesUnordered::from_iter(self.places().into_iter().map(ask));
         let found = timeout(within, asked.filter_map(std::future::ready).next()).await;
         found.ok().flatten().ok_or(Untrusted(checkpoint))?;
         self.0.verifier.change(|memory| {

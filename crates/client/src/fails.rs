@@ -16,8 +16,6 @@ use tallyrun_protocol::{
 use crate::{Client, Listed, ReadError};
 
 const ACCOUNTS_AT_ONCE: usize = 64;
-/// A liar could invent pages for ever, so after so many the others must know of the last entry.
-const PAGES_ON_TRUST: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -60,24 +58,12 @@ impl Client {
             let reasons = reasons(&obligation, [low?, high?], &parties);
             Some((obligation.id, Fail { obligation, reasons }))
         };
-        let mut filter = ObligationFilter { due: Some(true), ..filter };
+        let filter = ObligationFilter { due: Some(true), ..filter };
         let mut fails = HashMap::new();
-        let (mut source, mut pages) = (self.clone(), 0);
-        loop {
-            let Listed { height, list } = source.obligations(filter, within).await?;
-            fails.extend(list.iter().filter_map(fail));
-            filter.after = list.last().map(|last| last.place);
-            if list.len() < ListedObligation::PAGE || last.is_some() && filter.after >= last {
-                return Ok(Listed { height, list: fails });
-            }
-            pages += 1;
-            if let Some(end) = list.last().filter(|_| pages % PAGES_ON_TRUST == 0) {
-                let agreed = self.agreed_obligation(end.obligation.id, within).await;
-                if !agreed.is_ok_and(|found| found.is_some_and(|it| it.place == end.place)) {
-                    source = source.elsewhere(1);
-                }
-            }
-        }
+        let is_far_enough = |place| last.is_some_and(|last| place >= last);
+        let take = |page: Vec<_>| fails.extend(page.iter().filter_map(fail));
+        let height = self.page_through_obligations(filter, is_far_enough, take, within).await?;
+        Ok(Listed { height, list: fails })
     }
 }
 

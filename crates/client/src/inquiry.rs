@@ -101,7 +101,7 @@ impl Inquiry {
 
     /// Asks f+1 validators at first, and soon all of them, for ever. One that is slow holds up only itself.
     async fn await_result(&self, client: &Client, outline: Option<Outline>) {
-        let mut validators = Vec::from_iter(0..client.0.links.len());
+        let mut validators = client.places();
         validators.shuffle(&mut rand::rng());
         let at_once = client.committee().max_faulty() + 1;
         let keep_asking = |(nth, validator): (usize, usize)| async move {

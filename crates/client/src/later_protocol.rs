@@ -36,10 +36,7 @@ impl Undecoded {
         }
         let mut senders = self.0.lock();
         senders.entry(validator).or_insert(shared.ms());
-        let mut addresses = Vec::from_iter(senders.keys().map(|&it| shared.links[it].address()));
-        addresses.sort_unstable();
-        addresses.dedup();
-        addresses.len() >= shared.confirmer.needed()
+        senders.len() >= shared.confirmer.needed()
     }
 
     pub(crate) fn has(&self, validator: usize) -> bool {

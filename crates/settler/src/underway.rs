@@ -95,7 +95,8 @@ impl<'a> Underway<'a> {
 
     fn idlest_lane(&mut self) -> usize {
         let home = &self.settler.client;
-        if self.lanes.len() < home.validators() && self.lanes.iter().all(|lane| lane.envelopes > 0)
+        if self.lanes.iter().all(|lane| lane.envelopes > 0)
+            && self.lanes.len() < home.places().len()
         {
             self.lanes.push(Lane { client: home.elsewhere(self.lanes.len()), envelopes: 0 });
         }

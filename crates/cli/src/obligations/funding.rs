@@ -8,9 +8,8 @@ use std::collections::{BTreeMap, HashMap};
 
 use anyhow::{Context, Result};
 use serde_json::json;
-use tallyrun_client::Listed;
 use tallyrun_protocol::{
-    AccountId, AssetId, Change, Digest, Height, Obligation, PartyId, Timestamp, What,
+    AccountId, AssetId, Change, Digest, DuePlace, Height, Obligation, PartyId, Timestamp, What,
     api::{ListedObligation, ObligationFilter, PartyStatus},
 };
 
@@ -114,23 +113,20 @@ async fn count_notices(member: PartyId, session: &Session) -> Result<u64> {
 
 /// It may go beyond `until`.
 async fn list(
-    mut filter: ObligationFilter,
+    filter: ObligationFilter,
     until: Timestamp,
     session: &Session,
 ) -> Result<(Height, HashMap<Digest, Obligation>)> {
     let now = session.client.now();
     let mut all = HashMap::new();
-    loop {
-        let Listed { height, list } = super::page(filter, session).await?;
-        all.extend(list.iter().map(|listed| (listed.obligation.id, listed.obligation)));
-        filter.after = list.last().map(|last| last.place);
-        // A place is later than its date only if the trade matched late, which cannot be in the future.
-        let is_past =
-            filter.after.is_some_and(|place| place.time > until.max(now + Timestamp::DAY_MS));
-        if list.len() < ListedObligation::PAGE || is_past {
-            return Ok((height, all));
-        }
-    }
+    // A place is later than its date only if the trade matched late, which cannot be in the future.
+    let is_past = |place: DuePlace| place.time > until.max(now + Timestamp::DAY_MS);
+    let take = |page: Vec<ListedObligation>| {
+        all.extend(page.iter().map(|listed| (listed.obligation.id, listed.obligation)));
+    };
+    let height =
+        session.client.page_through_obligations(filter, is_past, take, session.timeout).await;
+    Ok((height.context("cannot list the obligations; see `tallyrun status`")?, all))
 }
 
 async fn read(filter: ObligationFilter, until: Timestamp, session: &Session) -> Result<Reading> {

@@ -157,3 +157,17 @@ fn a_draft_that_sets_the_clock_is_signed_without_a_network() {
     assert!(sign(6, "near").contains("has not sent the draft"));
     assert!(read("near")["signatures"][1].is_string());
 }
+
+#[test]
+fn a_twin_motion_is_refused_although_the_first_validator_has_just_been_cut_off() {
+    let shell = Shell::new();
+    let _devnet = shell.devnet("");
+    shell.ok("keys new clerk.key");
+    let clerk = shell.ok("keys prove clerk.key --governor");
+    shell.ok(&format!("govern change-governors --add {} --threshold 2", clerk.trim()));
+    let _frozen = crate::cut_off::freeze_the_first(&shell);
+    shell.ok("govern suspend 7 --validator 1");
+    // As on another machine.
+    std::fs::remove_dir_all(shell.path("state")).unwrap();
+    shell.fails("govern suspend 7 --key clerk.key", "already proposes this");
+}

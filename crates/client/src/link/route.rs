@@ -31,8 +31,16 @@ pub(super) struct Route {
 
 enum Way {
     Direct,
-    Proxy { proxy: Arc<Proxy>, target: String },
-    Custom { connector: Connector, validator: usize },
+    Proxy {
+        proxy: Arc<Proxy>,
+        target: String,
+    },
+    Custom {
+        connector: Connector,
+        validator: usize,
+    },
+    /// To a validator that has left for good. Whoever has its address now is never dialled.
+    Closed,
 }
 
 pub(super) struct Connected {
@@ -68,6 +76,7 @@ impl Route {
             let host = uri.host()?;
             let port = uri.port_u16().unwrap_or(usual_port);
             let way = match (config.connector.clone(), proxy.clone()) {
+                _ if config.gone.contains(&validator) => Way::Closed,
                 (Some(connector), _) => Way::Custom { connector, validator },
                 (None, Some(proxy)) if proxy.serves(&uri) => {
                     Way::Proxy { proxy, target: format!("{host}:{port}") }
@@ -109,18 +118,19 @@ impl Route {
     pub(super) fn awaited(&self) -> String {
         let first_hop = match &self.way {
             Way::Proxy { proxy, .. } => &proxy.host,
-            Way::Direct | Way::Custom { .. } => &self.host,
+            Way::Direct | Way::Custom { .. } | Way::Closed => &self.host,
         };
         let Host { name, port, .. } = first_hop;
         match &self.way {
             _ if first_hop.awaits_name_server() => format!("the name server, to look up {name}"),
             Way::Proxy { .. } => format!("a connection through the proxy {name}:{port}"),
-            Way::Direct | Way::Custom { .. } => "a connection".into(),
+            Way::Direct | Way::Custom { .. } | Way::Closed => "a connection".into(),
         }
     }
 
     async fn connect(&self) -> Result<Connected, AnyError> {
         match &self.way {
+            Way::Closed => Err("it is marked as gone".into()),
             Way::Direct => {
                 let (tcp, began) = self.host.connect().await?;
                 let (tcp, outflow) = Metered::new(tcp);

@@ -104,6 +104,42 @@ async fn a_liar_cannot_feed_the_search_for_fails_endless_pages() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn true_obligations_among_a_liars_inventions_buy_it_no_more_pages() {
+    let list = |host: usize, path: &str| {
+        if path.starts_with("/v1/parties") {
+            return Some(b"[]".to_vec());
+        }
+        let after = path.split_once("&after=").map(|(_, it)| it.parse::<DuePlace>().unwrap());
+        let first = after.map_or(0, |place| place.index + 1);
+        assert!(first < 100_000, "it has read a hundred pages");
+        let is_true = |index: &u32| index % 16_000 == 15_999;
+        let known = (first..200_000).filter(|index| host == 0 || is_true(index));
+        let is_asked = |it: &ListedObligation| {
+            !path.contains("&id=") || path.contains(&it.obligation.id.to_string())
+        };
+        let rest = known.map(|it| owed(it, Mark::None)).filter(is_asked);
+        Some(codec::encode(&Vec::from_iter(rest.take(ListedObligation::PAGE))))
+    };
+    let client = simulated::client(&genesis(), hosts(&ALL, list));
+    client.fails([].into(), Default::default(), None, AMPLE).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_list_is_read_whole_from_one_address_and_from_all_while_its_amounts_change() {
+    let list = |cash| {
+        let mut list = Vec::from_iter((0..18_500).map(|nth| owed(nth, Mark::None)));
+        list[17_000].obligation.cash = cash;
+        Some(list)
+    };
+    for addresses in [1, 4] {
+        let (client, mut count) = (listing(&ALL[..addresses], (1..5).map(list).collect()), 0);
+        let take = |page: Vec<_>| count += page.len();
+        client.page_through_obligations(Default::default(), |_| false, take, AMPLE).await.unwrap();
+        assert_eq!(count, 18_500);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_liar_neither_alters_nor_hides_nor_invents_an_obligation() {
     let (stopped, unmarked) = (Some(owed(0, Mark::Stopped)), Some(owed(0, Mark::None)));
     for (lie, truth) in [(unmarked, stopped), (None, stopped), (stopped, None)] {

@@ -40,7 +40,7 @@ async fn a_silent_home_brings_a_roll_call() {
     const VALIDATORS: usize = 200;
     let mut stage = Stage::with_home(Act::Honest).await;
     let (dials, mut dialled) = mpsc::unbounded_channel();
-    stage.config.urls = vec!["http://silent".into(); VALIDATORS];
+    stage.config.urls = (0..VALIDATORS).map(|nth| format!("http://silent-{nth}")).collect();
     stage.config.connector = Some(Arc::new(move |validator| {
         let (socket, never_read) = duplex(1 << 16);
         dials.send((validator, never_read)).ok();

@@ -20,6 +20,7 @@ const BUFFER_BYTES: usize = 256 << 10;
 pub(crate) enum Answer {
     Body(Vec<u8>),
     List(Height, Vec<u8>),
+    Pruned,
     Never,
 }
 
@@ -128,6 +129,9 @@ async fn serve(socket: DuplexStream, answer: impl Fn(&str) -> Answer) -> Option<
             Answer::Body(body) => (Response::builder(), body),
             Answer::List(height, body) => {
                 (Response::builder().header(HEIGHT_HEADER, height.0), body)
+            }
+            Answer::Pruned => {
+                (Response::builder().status(410), br#"{"code":"pruned","message":""}"#.to_vec())
             }
             Answer::Never => {
                 unanswered.push((request, respond));

@@ -1,0 +1,78 @@
+//! A place that is gone, or that repeats a URL, is neither asked nor counted.
+
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use tallyrun_client::Config;
+use tallyrun_protocol::{
+    AccountId, Digest, Genesis, Height, PartyId, Timestamp, api::PartyStatus, development,
+};
+
+use crate::{
+    chain::Chain,
+    simulated::{self, Answer},
+    stage::envelope,
+};
+
+const MINUTE: Duration = Duration::from_secs(60);
+
+fn genesis() -> Genesis {
+    development::genesis(4, 100, Timestamp(0))
+}
+
+/// Of eight places, 1 and 5 are gone, and 6 and 7 repeat the URL of 0.
+fn with_idle_places(mut config: Config) -> Config {
+    config.gone = vec![1, 5];
+    config.urls[6] = config.urls[0].clone();
+    config.urls[7] = config.urls[0].clone();
+    config
+}
+
+#[tokio::test(start_paused = true)]
+async fn they_are_never_dialled_although_all_others_are_silent() {
+    let mut config = with_idle_places(simulated::config(8, |_, _| Answer::Never));
+    let dialled = Arc::new(Mutex::new(BTreeSet::new()));
+    let (record, connect) = (dialled.clone(), config.connector.take().unwrap());
+    config.connector = Some(Arc::new(move |place| {
+        record.lock().unwrap().insert(place);
+        connect(place)
+    }));
+    let client = simulated::client(&genesis(), Config { home: 7, ..config });
+    client.survey().await;
+    client.submit(&envelope(&client), MINUTE).await;
+    client.trust(Digest::ZERO, MINUTE).await.unwrap_err();
+    client.status(5, MINUTE).await.unwrap_err();
+    for places in 0..8 {
+        client.elsewhere(places).account(AccountId(0), MINUTE).await.unwrap_err();
+    }
+    assert_eq!(*dialled.lock().unwrap(), [0, 2, 3, 4].into());
+}
+
+#[tokio::test(start_paused = true)]
+async fn they_do_not_help_a_liar_to_pass_a_notice_off_as_pruned() {
+    let (chain, party) = (Chain::new(&genesis()), genesis().parties.remove(0));
+    let listed = serde_json::to_vec(&[PartyStatus {
+        name: party.name,
+        role: party.role,
+        key: party.key,
+        recovery_key: None,
+        suspended: false,
+        quotas: Default::default(),
+        used: Default::default(),
+        mandates: Vec::new(),
+        notices: 1,
+    }])
+    .unwrap();
+    let config = simulated::config(8, move |place, path| match place {
+        _ if path.starts_with("/v1/accounts") => Answer::of(&chain.account(AccountId(0))),
+        _ if path.starts_with("/v1/parties") => Answer::List(Height(1), listed.clone()),
+        2..=4 => Answer::Never,
+        _ => Answer::Pruned,
+    });
+    let client = simulated::client(&genesis(), with_idle_places(config));
+    client.list::<Vec<PartyStatus>>("/v1/parties", MINUTE).await.unwrap();
+    assert!(client.notices_since(PartyId(0), |_| true, MINUTE).await.is_err());
+}
