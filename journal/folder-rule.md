@@ -83,8 +83,14 @@ It costs 65 bytes for each, and is never cut. It mends [FI95](bugs/fi95-rejected
 `tests/test_folder_at_random.py` plays twelve days of 25 runs, with corrections, resends, requests, copies, removals, freezes, matches, stops, missing keys, expiries and kills. It checks eight properties against the ledger and the signed envelopes.
 Release 0.4.0 fails it on its first seed. `tests/test_old_journals.py` has that release write the journals with which today's goes on.
 
-Of eight sets of other seeds, each with 24 forgetful days, six pass. In two the test expects a file to go that the rule refuses, before [the note](#the-note) as after it. With `FOLDER_SEED=75000` the first run after a loss has an empty folder, and so makes no survey.
-With 76000 a correction names an original that was removed before any run.
+Of 14 sets of other seeds, each with 24 forgetful days, eight pass. In the other six the test expects more than the rule gives, before [the note](#the-note) as after it.
+
+| `FOLDER_SEED` | What happens |
+|---|---|
+| 75000 | The first run after a loss has an empty folder, and so makes no survey. The next run's new files are refused |
+| 76000, 85000 | A correction is refused, since its original was removed before any run |
+| 81000, 83000 | The middle one of three linked messages is removed before any run, so the first is sent and the last refused |
+| 82000 | A rejected trade is sent anew twice without a link, the second time with its first terms. That one goes, and `--again --uncorrected` then sends the other too. **Both are live,** by the exception for the terms of another rejected trade. Whether a day comes to this depends on the moment of its kills |
 
 ## What it costs
 
