@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use tallyrun_client::policy::{Delivery, Period, Reply, Role, Roster, Terms};
+use tallyrun_client::policy::{Attempt, Delivery, Period, Reply, Role, Roster, Terms};
 use tallyrun_protocol::{
     Content, Digest, Entry, Envelope, Instruction, PartyId, Timestamp, Transaction,
     api::{Code, Problem},
@@ -193,5 +193,48 @@ fn a_line_whose_front_keeps_leaving_moves_soon_after_the_window_has_opened() {
         assert!((OPENS..OPENS + 200).contains(first), "the first of {case} left at {first}");
         assert!(sent[1] >= first + 100, "the window opens for one");
         assert!(sent.len() > 500, "only {} were sent of {case}", sent.len());
+    }
+}
+
+/// The front of the line is then always about to expire, and an envelope that comes too late closes the window again.
+#[test]
+fn a_steady_payer_gets_through_after_an_outage_that_outlasted_its_envelopes() {
+    const HEALS: u64 = 15_000;
+    const LIFE_MS: u64 = 5_000;
+    const WAY_MS: u64 = 100;
+    for period_ms in [10, 20, 25, 50] {
+        let mut roster = Roster::new(0, [0]);
+        let mut line = VecDeque::new();
+        let mut taken = 0;
+        for now in 0..HEALS + 5_000 {
+            if now % period_ms == 0 {
+                let expires = now + LIFE_MS;
+                let terms =
+                    Terms { bytes: 500, max_faulty: 0, expires, gives_up: u64::MAX, lot: 0 };
+                line.push_back((expires, Delivery::new(terms, &mut roster, now), None));
+            }
+            for (expires, delivery, open) in &mut line {
+                let answered = open.take_if(|it: &mut Attempt| now >= it.began + 2 * WAY_MS);
+                if let Some(attempt) = answered {
+                    let refusal = |code, retry_after_ms| {
+                        Reply::Refused(Problem { code, message: String::new(), retry_after_ms })
+                    };
+                    let reply = match attempt.began + WAY_MS {
+                        arrived if arrived < HEALS => refusal(Code::NoQuorum, Some(1_000)),
+                        arrived if arrived > *expires => refusal(Code::Expired, None),
+                        _ => Reply::Pending,
+                    };
+                    taken += u64::from(matches!(reply, Reply::Pending));
+                    delivery.replied(&mut roster, attempt, reply, now);
+                }
+                if answered.is_some() || delivery.deadline() <= now || now == *expires + 1 {
+                    *open = open.or(delivery.poll(&mut roster, now).pop());
+                }
+            }
+            if line[0].0 + 3 * WAY_MS < now {
+                line.pop_front().unwrap().1.close(&mut roster);
+            }
+        }
+        assert!(taken > 2_000 / period_ms, "{taken} were taken at one in {period_ms} ms");
     }
 }
