@@ -601,3 +601,5 @@ The letters of these ids name the part that was being tested.
 | [CN33](cn33-bookings-that-cancel-out.md) | `--funding` called a need exact although bookings had cancelled out meanwhile | fixed |
 | [FI110](fi110-search-for-sent-claims.md) | The search for claims that were sent took quadratic time | fixed |
 | [F10](f10-modules-share-a-count.md) | Tests of folders ran out of members if one process ran two of their modules | fixed |
+| [RE25](re25-locked-out-after-an-outage.md) | After an outage, a client that paid steadily never got through again | fixed |
+| [CL59](cl59-follower-goes-back.md) | Python's follower went back to its last transaction, and died if that was pruned | fixed |
