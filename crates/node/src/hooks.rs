@@ -6,6 +6,8 @@ use tallyrun_consensus::{Message, Now};
 use tallyrun_net::BlackHoles;
 use tallyrun_protocol::{Block, Envelope, Height, Urgency, ValidatorId};
 
+use crate::frames::backfill::Request;
+
 pub type Hook<T> = Option<Box<T>>;
 
 #[derive(Default)]
@@ -18,6 +20,7 @@ pub struct Hooks {
     pub black_holes: Hook<dyn FnOnce(BlackHoles) + Send>,
     /// Peers that ask for an offer, or to fill a gap, are told that it holds nothing up to this height.
     pub hides_up_to: Height,
+    pub before_history: Hook<BeforeHistory>,
     /// It avoids a second state in memory, as if it had millions of accounts.
     pub takes_state_for_large: bool,
 }
@@ -25,6 +28,9 @@ pub struct Hooks {
 /// Runs on the execution thread before each block, also one that is then abandoned. It can slow execution by sleeping, and corrupt
 /// the state by changing the envelopes that are about to be executed.
 pub type BeforeBlock = dyn FnMut(&Block, &mut Vec<Envelope>) + Send;
+
+/// Turns a peer's request for skipped history into the one that is answered, if any is.
+pub type BeforeHistory = dyn FnMut(Request) -> Option<Request> + Send;
 
 /// Stands between the consensus core and the links, on the ordering thread.
 pub trait Interceptor: Send {

@@ -5,7 +5,6 @@ use std::{fs, path::Path};
 /// From the bottom up. A module may use only those before it.
 const LAYERS: &[&str] = &[
     "runtime",
-    "hooks",
     "setup",
     "metrics",
     "clients",
@@ -14,6 +13,7 @@ const LAYERS: &[&str] = &[
     "mailbox",
     "snapshots",
     "frames",
+    "hooks",
     "execution",
     "sync",
     "upgrade",

@@ -71,7 +71,7 @@ impl<'a> ById<'a> {
         if let Some(own) = own.or_else(|| self.stranded(height, id).map(|it| (it.block, it.qc))) {
             return Ok(Some(own));
         }
-        self.links.ask_until(&self.links.peers, (height, height), Wanted::Block(id), |answer| {
+        self.links.ask_until(&self.links.peers, (height, height), Wanted::Block(id), |_, answer| {
             let (block, qc): (Block, Option<Qc>) = codec::decode(&answer).ok()?;
             let is_true =
                 block.id() == id && Signatures::new(self.epochs).check(&block, qc.as_ref()).is_ok();

@@ -4,7 +4,7 @@
 //! next pages are already on their way from other peers, and their replies wait unread for their turn.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::{Duration, Instant},
 };
 
@@ -60,6 +60,7 @@ pub(super) struct Fetcher<'a> {
     /// How many heights made a usual page, where the last one was.
     page_heights: u64,
     is_winding_down: bool,
+    suppliers: BTreeSet<ValidatorId>,
 }
 
 /// What a [`Fetcher`] has learned of its peers and their pages.
@@ -95,6 +96,7 @@ impl<'a> Fetcher<'a> {
             errands,
             page_heights: 1,
             is_winding_down: false,
+            suppliers: BTreeSet::new(),
         }
     }
 
@@ -126,6 +128,11 @@ impl<'a> Fetcher<'a> {
         self.is_winding_down && self.errands.front().is_none_or(|errand| errand.request.top != top)
     }
 
+    /// How many peers have given it a page.
+    pub(super) fn suppliers(&self) -> usize {
+        self.suppliers.len()
+    }
+
     pub(super) fn has_sources(&self) -> bool {
         !self.sources.is_empty()
     }
@@ -152,6 +159,7 @@ impl<'a> Fetcher<'a> {
             self.reserve.insert(peer, taken + MAX_ANSWER_TIME);
             self.errands.retain(|errand| errand.peer != peer);
         } else {
+            self.suppliers.insert(peer);
             self.sources.insert(peer, taken);
             self.sources.extend(self.reserve.extract_if(.., |_, due| *due <= taken));
         }

@@ -53,7 +53,8 @@ impl Links<'_> {
     ) -> Result<Vec<Checkpoint>, Stopped> {
         while let Some(&peer) = self.peers.choose(&mut rand::rng()) {
             let answers = self.ask_each(&[peer], (bottom, top), Wanted::Checkpoints)?;
-            let chain = answers.first().map_or(Vec::new(), |bytes| chain(bytes, expected, bottom));
+            let chain =
+                answers.first().map_or(Vec::new(), |(_, bytes)| chain(bytes, expected, bottom));
             if !chain.is_empty() {
                 return Ok(chain);
             }
@@ -62,21 +63,21 @@ impl Links<'_> {
         Ok(Vec::new())
     }
 
-    /// True proofs of heights in this range that peers claim to hold, the highest last.
+    /// True proofs of heights in this range that peers claim to hold, each with its peer, the highest last.
     pub(super) fn footholds(
         &self,
         (bottom, top): (Height, Height),
         epochs: &Epochs,
-    ) -> Result<Vec<CheckpointProof>, Stopped> {
+    ) -> Result<Vec<(ValidatorId, CheckpointProof)>, Stopped> {
         let answers = self.ask_each(&self.peers, (bottom, top), Wanted::Foothold)?;
         let proofs =
-            answers.iter().filter_map(|bytes| codec::decode::<CheckpointProof>(bytes).ok());
-        let is_true = |proof: &CheckpointProof| {
+            answers.iter().filter_map(|(peer, bytes)| Some((*peer, codec::decode(bytes).ok()?)));
+        let is_true = |(_, proof): &(_, CheckpointProof)| {
             (bottom..=top).contains(&proof.checkpoint().height) && epochs.prove(proof).is_ok()
         };
         let mut proofs = Vec::from_iter(proofs.filter(is_true));
-        proofs.sort_by_key(|proof| proof.checkpoint().height);
-        proofs.dedup_by_key(|proof| proof.checkpoint().height);
+        proofs.sort_by_key(|(_, proof)| proof.checkpoint().height);
+        proofs.dedup_by_key(|(_, proof)| proof.checkpoint().height);
         Ok(proofs)
     }
 
@@ -85,10 +86,10 @@ impl Links<'_> {
         peers: &[ValidatorId],
         heights: (Height, Height),
         wanted: Wanted,
-    ) -> Result<Vec<Bytes>, Stopped> {
+    ) -> Result<Vec<(ValidatorId, Bytes)>, Stopped> {
         let mut answers = Vec::new();
-        self.ask_until(peers, heights, wanted, |answer| {
-            answers.push(answer);
+        self.ask_until(peers, heights, wanted, |peer, answer| {
+            answers.push((peer, answer));
             None::<()>
         })?;
         Ok(answers)
@@ -100,7 +101,7 @@ impl Links<'_> {
         peers: &[ValidatorId],
         (bottom, top): (Height, Height),
         wanted: Wanted,
-        mut accept: impl FnMut(Bytes) -> Option<T>,
+        mut accept: impl FnMut(ValidatorId, Bytes) -> Option<T>,
     ) -> Result<Option<T>, Stopped> {
         let request = Request { nonce: rand::random(), top, bottom, skip: 0, wanted };
         self.replies.expect(peers);
@@ -111,7 +112,7 @@ impl Links<'_> {
         {
             if reply.nonce == request.nonce
                 && awaited.remove(&from)
-                && let Some(accepted) = accept(reply.parts)
+                && let Some(accepted) = accept(from, reply.parts)
             {
                 return Ok(Some(accepted));
             }

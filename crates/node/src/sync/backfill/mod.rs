@@ -21,6 +21,7 @@ mod page;
 mod recent;
 pub(crate) mod recompute;
 pub(crate) mod scrub;
+mod shares;
 mod stranded;
 mod turn;
 mod unexecuted;

@@ -266,7 +266,8 @@ fn no_false_checkpoint_or_foothold_is_taken() {
     };
     let gap = (Height(2), Height(4));
     let among = |peers: &[_]| Links { ask: &ask, replies: &replies, peers: peers.to_vec() };
-    assert_eq!(among(&peers).footholds(gap, &truth.epochs).ok().unwrap(), [proof(at(2))]);
+    let footholds = among(&peers).footholds(gap, &truth.epochs).ok().unwrap();
+    assert_eq!(Vec::from_iter(footholds.into_iter().map(|(_, proof)| proof)), [proof(at(2))]);
     assert_eq!(among(&peers[1..]).checkpoints(gap, at(4).id()).ok().unwrap(), []);
     assert_eq!(among(&peers).checkpoints(gap, at(4).id()).ok().unwrap(), [at(4), at(3), at(2)]);
 }
