@@ -594,6 +594,8 @@ The letters of these ids name the part that was being tested.
 | [U24](u24-restart-beside-a-mute-leader.md) | a restart beside a mute leader can take over 5 s if an epoch ends | open |
 | [X2](x2-several-days-limits-at-once.md) | Several days' limits of a mandate can fall due on one date | open |
 | [LI21](li21-present-height-in-a-stall.md) | In a stall, the present height was below a certified one | fixed |
+| [LI22](li22-dripped-gap.md) | One liar dripped a gap, and a validator said `unknown` of a payment that it had certified | fixed |
+| [LI23](li23-history-in-pieces.md) | One liar cut a validator's history into 1,024 pieces | fixed |
 | [LE36](le36-sign-stops-a-whole-net.md) | `sign` stopped a net of several trades unasked | fixed |
 | [CL56](cl56-worker-dead-after-one-failure.md) | A forked worker's signer never recovered from one failure | fixed |
 | [CL57](cl57-forks-repeat-a-refused-pin.md) | Each forked worker tried a refused PIN again | fixed |
