@@ -50,6 +50,22 @@ def status(desk, validator):
     return desk.network.get(validator, "/v1/status")
 
 
+def test_a_copy_from_which_its_validator_would_not_serve_is_refused(desk):
+    back_up(desk, 0)
+    own, other = (desk.network.folder / f"validator-{it}/copy" for it in range(2))
+    shutil.copytree(own, other)
+    assert "validator 1" in objection(desk, 1)
+
+    sound = (own / "FORMAT").read_text()
+    (own / "FORMAT").write_text(sound.replace("validator", "validatos"))
+    assert "validatos" in objection(desk, 0)
+    (own / "FORMAT").write_text(sound)
+    assert not objection(desk, 0)
+
+    (own / f"FORKED-rival-0-1-{'0' * 64}").touch()
+    assert "keep the folder" in objection(desk, 0)
+
+
 def test_copies_from_before_an_epochs_end_are_refused_and_all_go_on_from_later_ones(desk):
     network = desk.network
     back_up(desk, 0)

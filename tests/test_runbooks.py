@@ -189,6 +189,30 @@ def test_upgrading_going_back_and_raising_the_protocol(machines):
     desk.run(PAY)
 
 
+@pytest.mark.parametrize(
+    ("figures", "epoch", "ahead"),
+    [
+        ([4800, 3000, 3000, 3000], "true", "3000"),
+        ([900, 3000, 3000, None], "echo block time is kept 50 s ahead", "3050"),
+        ([4800, 3000, None, None], "true", ""),
+        ([None] * 4, "true", ""),
+        ([3000] * 4, "false", ""),
+    ],
+)
+def test_one_wrong_clock_does_not_decide_how_far_block_time_is_ahead(
+    figures: list[int | None], epoch: str, ahead: str
+) -> None:
+    measure = commands("operating", "Block time is ahead of every clock")[0]
+    rows = [
+        f"{name}  " + (f"block time is {s} s ahead of this validator's clock" if s else "in doubt")
+        for name, s in zip([*FOUNDERS, "elm (observer)"], [*figures, 9000], strict=True)
+    ]
+    status = "\n".join([*rows, "0 of 4 are healthy; it takes 3 to commit"])
+    mock = f'tallyrun() {{ if [ $1 = epoch ]; then {epoch}; else echo "{status}"; false; fi; }}'
+    script = f"set -uo pipefail; AHEAD=1\n{mock}\n{measure}echo $AHEAD"
+    assert subprocess.check_output(["bash", "-c", script], text=True).strip() == ahead
+
+
 def test_the_governors_get_out_of_a_block_time_that_is_ahead_of_every_clock(machines):
     """These machines share one clock, so it is the governors who first take block time ahead."""
     desk = install(machines)
@@ -208,7 +232,7 @@ def test_the_governors_get_out_of_a_block_time_that_is_ahead_of_every_clock(mach
     decide(2)
     desk.run("until [ $(tallyrun status | grep -c 's ahead of this') = 4 ]; do sleep 0.2; done")
 
-    desk.run(f"while [ $AHEAD = 0 ]; do\n{measure}done")
+    desk.run(f'AHEAD=; while [ -z "$AHEAD" ]; do\n{measure}done')
     decide(3)
     desk.until("tallyrun status", "4 of 4 are healthy")
     desk.run(PAY)

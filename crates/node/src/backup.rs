@@ -5,13 +5,19 @@
 
 use std::{collections::HashMap, iter::successors, path::Path};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use tallyrun_consensus::Recovered;
 use tallyrun_protocol::{Block, Committee, Epochs, Height, Qc, validity::genesis_block};
 use tallyrun_store::{Error, Reader};
 
 use crate::{
-    setup::{config::Config, genesis_file, identity, key_epochs::KeyEpochs},
+    certification::fork::Fork,
+    setup::{
+        config::Config,
+        genesis_file,
+        identity::{self, Identity},
+        key_epochs::KeyEpochs,
+    },
     snapshots::SnapshotStore,
 };
 
@@ -24,6 +30,17 @@ pub fn check_backup(config: &Config, folder: &Path) -> Result<Height> {
     let mut epochs = Epochs::new(committee.into());
     identity::extend(&mut epochs, disk.epochs.clone())?;
     KeyEpochs::new(config, genesis.network()).read(&mut epochs)?;
+    let seat = Identity::seat_in(config, &epochs)?.with_context(|| {
+        let (key, folder) = (config.key.display(), folder.display());
+        format!("the key {key} has no seat in any epoch that it or {folder} can prove")
+    })?;
+    Reader::check_owner(folder, genesis.network(), seat)?;
+    if let Some(fork) = Fork::noted_in(folder)? {
+        bail!(
+            "a validator would answer nobody from {}: {fork}; keep the folder, and tell all operators",
+            folder.display()
+        );
+    }
 
     let history = Reader::inspect(folder, genesis.network())?;
     let executed = *history.executed_heights().end();

@@ -51,7 +51,7 @@ impl Folder {
             Err(TryLockError::WouldBlock) => return Err(Error::Locked(path.into())),
             Err(TryLockError::Error(cause)) => return Err(cause).at(path),
         }
-        let owner = format!("network {network}\nvalidator {validator}\n");
+        let owner = owner(network, validator);
         if !exists(&path.join(FORMAT))? && !exists(&path.join(CHAIN))? {
             write_format(path, FIRST_LASTING_VERSION, &owner)?;
             // The folder itself may be new.
@@ -105,6 +105,15 @@ pub(crate) fn inspect(path: &Path, network: Digest) -> Result<()> {
         return Err(Error::Missing(path.into()));
     }
     check(path, &format!("network {network}\n")).map(drop)
+}
+
+/// Checks that [`Folder::claim`] would take the folder for this validator's.
+pub(crate) fn check_owner(path: &Path, network: Digest, validator: ValidatorId) -> Result<()> {
+    check(path, &owner(network, validator)).map(drop)
+}
+
+fn owner(network: Digest, validator: ValidatorId) -> String {
+    format!("network {network}\nvalidator {validator}\n")
 }
 
 fn write_format(folder: &Path, version: u32, owner: &str) -> Result<()> {

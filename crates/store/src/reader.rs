@@ -85,6 +85,11 @@ impl Reader {
         Ok(Self::new(dir, history, executed, backfill, recomputed))
     }
 
+    /// Fails unless this validator could open such a folder as its own.
+    pub fn check_owner(dir: &Path, network: Digest, validator: ValidatorId) -> Result<()> {
+        folder::check_owner(dir, network, validator)
+    }
+
     /// The proofs of the epochs that such a folder holds, in order.
     pub fn inspect_epochs(dir: &Path, network: Digest) -> Result<Vec<Arc<EpochChange>>> {
         Ok(Self::inspect_tip(dir, network)?.epochs)

@@ -20,6 +20,15 @@ const GLITCH_MS: u64 = 3_000;
 /// about to commit. A true one is likelier, since slow clocks are put right in such steps.
 const SMALL_JUMP_MS: u64 = 30_000;
 
+/// What a validator carries over a restart of its process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct KeptTime {
+    /// How far the time that it shares with the chain is ahead of [`Now::ms`].
+    pub offset_ms: i64,
+    /// The governors' offset that this time includes, if they have changed it during a jump.
+    pub followed_ms: Option<u64>,
+}
+
 /// Each clock is kept as its offset from [`Now::ms`], which changes only when that clock jumps.
 #[derive(Default)]
 pub(crate) struct Clock {
@@ -40,19 +49,31 @@ pub(crate) struct Clock {
 
 impl Clock {
     /// The offset by which we judge a jump, if the chain has roughly the same. One that it has not is not worth keeping.
-    pub(crate) fn kept(&self) -> Option<i64> {
-        let offset = self.before_step_back.unwrap_or(self.offset);
-        self.chain.filter(|chain| chain.abs_diff(offset) < DISBELIEF_MS / 2).and(Some(offset))
+    pub(crate) fn kept(&self, clock_ahead_ms: u64) -> Option<KeptTime> {
+        let offset_ms = self.before_step_back.unwrap_or(self.offset);
+        let followed_ms = (self.unfollowed_ms != 0)
+            .then(|| clock_ahead_ms.wrapping_sub(self.unfollowed_ms.cast_unsigned()));
+        let is_shared = self.chain?.abs_diff(offset_ms) < DISBELIEF_MS / 2;
+        is_shared.then_some(KeptTime { offset_ms, followed_ms })
     }
 
     /// Makes a start no better evidence for a jump than a pause is, whether that comes before it or after. A
     /// small one would be believed in a moment anyway. A step back is believed too, but must be remembered.
-    pub(crate) fn resume(&mut self, kept: Option<i64>, now: Now, max_skew_ms: u64) {
+    pub(crate) fn resume(
+        &mut self,
+        kept: Option<KeptTime>,
+        clock_ahead_ms: u64,
+        now: Now,
+        max_skew_ms: u64,
+    ) {
         let system = now.wall.0.wrapping_sub(now.ms) as i64;
-        let (is_from_boot, kept) = (kept.is_none(), kept.unwrap_or(system));
+        let followed_ms = kept.and_then(|it| it.followed_ms).unwrap_or(clock_ahead_ms);
+        let unfollowed_ms = clock_ahead_ms.wrapping_sub(followed_ms).cast_signed();
+        let (is_from_boot, kept) = (kept.is_none(), kept.map_or(system, |it| it.offset_ms));
         let near_ms = if system < kept { max_skew_ms } else { SMALL_JUMP_MS };
         let offset = if system.abs_diff(kept) > near_ms { kept } else { system };
-        *self = Self { offset, chain: Some(offset), is_from_boot, ..Self::default() };
+        *self =
+            Self { offset, chain: Some(offset), unfollowed_ms, is_from_boot, ..Self::default() };
     }
 
     /// The governors' offset has changed by this much. That is no glitch, and to doubt it would part us from
@@ -174,6 +195,10 @@ mod tests {
         Now { ms: 0, wall: Timestamp(offset as u64) }
     }
 
+    fn keeping(offset_ms: i64) -> KeptTime {
+        KeptTime { offset_ms, followed_ms: None }
+    }
+
     /// What it makes of this system clock, after the chain has shown the right time.
     fn believed(clock: &mut Clock, system: i64) -> i64 {
         clock.correct(&mut at(system), SKEW_MS);
@@ -204,6 +229,27 @@ mod tests {
     }
 
     #[test]
+    fn an_offset_that_changes_during_a_glitch_is_followed_after_restarts_too() {
+        let (glitch, right) = (RIGHT + 2_050_000, RIGHT + 250_000);
+        for starts in [&[glitch][..], &[right], &[glitch, glitch], &[glitch, right]] {
+            let mut clock = Clock::default();
+            believed(&mut clock, RIGHT);
+            believed(&mut clock, RIGHT + 1_800_000);
+            // From 50 s to 300 s.
+            clock.follow_offset(250_000);
+            for &system in starts {
+                clock.resume(clock.kept(300_000), 300_000, at(system), SKEW_MS);
+                assert_eq!(
+                    believed(&mut clock, system),
+                    if system == glitch { RIGHT } else { right }
+                );
+            }
+            assert_eq!(believed(&mut clock, right), right);
+            assert_eq!(clock.kept(300_000).unwrap().followed_ms, None);
+        }
+    }
+
+    #[test]
     fn a_block_that_is_a_little_ahead_is_evidence_for_no_more_than_that() {
         let (mut clock, wild) = (Clock::default(), RIGHT + 3_000_000);
         believed(&mut clock, RIGHT);
@@ -225,7 +271,7 @@ mod tests {
     #[test]
     fn a_clock_that_starts_behind_the_chain_is_believed_as_soon_as_it_is_right() {
         let (mut clock, slow) = (Clock::default(), RIGHT - 200_000);
-        clock.resume(Some(slow), at(slow), SKEW_MS);
+        clock.resume(Some(keeping(slow)), 0, at(slow), SKEW_MS);
         clock.saw_past_qc(at(RIGHT - 150_000).wall, 0);
         assert_eq!(clock.correct(&mut at(RIGHT), SKEW_MS), None);
     }
@@ -240,7 +286,7 @@ mod tests {
             (Some(slow), false, [1, 2], false),
         ] {
             let mut clock = Clock::default();
-            clock.resume(kept, at(slow), SKEW_MS);
+            clock.resume(kept.map(keeping), 0, at(slow), SKEW_MS);
             if is_confirmed {
                 clock.confirm();
             }
@@ -262,9 +308,9 @@ mod tests {
             for at_the_start in [back, wild] {
                 let (mut before, mut after) = (Clock::default(), Clock::default());
                 believed(&mut before, RIGHT);
-                let earlier = before.kept();
+                let earlier = before.kept(0);
                 believed(&mut before, back);
-                after.resume(before.kept().or(earlier), at(at_the_start), SKEW_MS);
+                after.resume(before.kept(0).or(earlier), 0, at(at_the_start), SKEW_MS);
                 let first = believed(&mut after, at_the_start);
                 assert_eq!(first, if at_the_start == back { back } else { RIGHT });
                 assert_eq!(believed(&mut after, wild), RIGHT, "{}", RIGHT - back);

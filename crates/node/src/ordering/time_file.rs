@@ -10,6 +10,7 @@ use std::{
     time::Duration,
 };
 
+use tallyrun_consensus::KeptTime;
 use tallyrun_protocol::Digest;
 
 const NAME: &str = "CLOCK";
@@ -22,7 +23,7 @@ pub(crate) struct TimeFile {
     boot: Option<String>,
     /// The core's clock counts from this long after the boot.
     started_ms: i64,
-    written: Option<i64>,
+    written: Option<KeptTime>,
 }
 
 impl TimeFile {
@@ -31,20 +32,30 @@ impl TimeFile {
         Self { path: data.join(NAME), boot, started_ms: started.as_millis() as i64, written: None }
     }
 
-    pub(crate) fn read(&self) -> Option<i64> {
+    pub(crate) fn read(&self) -> Option<KeptTime> {
         let text = fs::read_to_string(&self.path).ok()?;
-        let offset: i64 = text.split_whitespace().next()?.parse().ok()?;
-        offset.checked_add(self.started_ms).filter(|_| Some(text) == self.line(offset))
+        let mut words = text.split_whitespace();
+        let offset: i64 = words.next()?.parse().ok()?;
+        let followed_ms = words.nth(1).and_then(|word| word.parse().ok());
+        let time = KeptTime { offset_ms: offset.checked_add(self.started_ms)?, followed_ms };
+        (text == self.line(offset, followed_ms)?).then_some(time)
     }
 
-    /// The digest fails if the file is damaged, or of another boot.
-    fn line(&self, offset: i64) -> Option<String> {
-        let digest = Digest::of("clock", &(self.boot.as_ref()?, offset));
-        Some(format!("{offset:20} {digest}\n"))
+    /// The digest fails if the file is damaged, or of another boot. Without a third word it is as release 0.4.0 has it.
+    fn line(&self, offset: i64, followed_ms: Option<u64>) -> Option<String> {
+        let boot = self.boot.as_ref()?;
+        Some(match followed_ms {
+            None => format!("{offset:20} {}\n", Digest::of("clock", &(boot, offset))),
+            Some(ms) => {
+                format!("{offset:20} {} {ms:20}\n", Digest::of("clock", &(boot, offset, ms)))
+            }
+        })
     }
 
-    pub(crate) fn keep(&mut self, time: i64) {
-        if self.written.is_none_or(|old| old.abs_diff(time) > SLACK_MS) {
+    pub(crate) fn keep(&mut self, time: KeptTime) {
+        if self.written.is_none_or(|old| {
+            old.offset_ms.abs_diff(time.offset_ms) > SLACK_MS || old.followed_ms != time.followed_ms
+        }) {
             self.written = Some(time);
             if let Err(error) = self.write(time) {
                 tracing::debug!("cannot write {}: {error}", self.path.display());
@@ -52,9 +63,10 @@ impl TimeFile {
         }
     }
 
-    /// In place and at one length, so that a kill leaves it whole, and a full disk does not matter.
-    fn write(&self, time: i64) -> io::Result<()> {
-        let Some(line) = self.line(time.saturating_sub(self.started_ms)) else { return Ok(()) };
+    /// In place, so that a full disk does not matter. A kill leaves it whole, unless it is just losing its third word.
+    fn write(&self, time: KeptTime) -> io::Result<()> {
+        let offset = time.offset_ms.saturating_sub(self.started_ms);
+        let Some(line) = self.line(offset, time.followed_ms) else { return Ok(()) };
         let file = fs::File::options().write(true).create(true).truncate(false).open(&self.path)?;
         file.write_all_at(line.as_bytes(), 0).and_then(|()| file.set_len(line.len() as u64))
     }
@@ -64,12 +76,37 @@ impl TimeFile {
 mod tests {
     use super::*;
 
+    fn kept(offset_ms: i64) -> KeptTime {
+        KeptTime { offset_ms, followed_ms: Some(200_000) }
+    }
+
+    #[test]
+    fn a_change_of_the_governors_offset_alone_is_written() {
+        let data = tempfile::tempdir().unwrap();
+        let mut file = TimeFile::new(data.path(), Duration::ZERO);
+        file.keep(KeptTime { followed_ms: None, ..kept(7) });
+        file.keep(kept(7));
+        assert_eq!(file.read(), Some(kept(7)));
+    }
+
+    #[test]
+    fn the_usual_file_is_that_of_earlier_releases() {
+        let data = tempfile::tempdir().unwrap();
+        let mut file = TimeFile::new(data.path(), Duration::ZERO);
+        let usual = KeptTime { followed_ms: None, ..kept(7) };
+        file.keep(kept(7));
+        file.keep(usual);
+        let digest = Digest::of("clock", &(file.boot.as_ref().unwrap(), 7_i64));
+        assert_eq!(fs::read_to_string(&file.path).unwrap(), format!("{:20} {digest}\n", 7));
+        assert_eq!(file.read(), Some(usual));
+    }
+
     #[test]
     fn a_damaged_file_of_the_time_is_not_believed() {
         let data = tempfile::tempdir().unwrap();
         let started_at = |ms| TimeFile::new(data.path(), Duration::from_millis(ms));
-        started_at(1_000).keep(1_798_882_359_487);
-        let (path, time) = (data.path().join(NAME), Some(1_798_882_361_487));
+        started_at(1_000).keep(kept(1_798_882_359_487));
+        let (path, time) = (data.path().join(NAME), Some(kept(1_798_882_361_487)));
         assert_eq!(started_at(3_000).read(), time);
         let sound = fs::read(&path).unwrap();
         for at in 0..sound.len() {
@@ -80,7 +117,7 @@ mod tests {
                 assert_eq!(started_at(3_000).read(), None, "{}", damaged.escape_ascii());
             }
         }
-        started_at(1_000).keep(1_798_882_359_487);
+        started_at(1_000).keep(kept(1_798_882_359_487));
         assert_eq!(started_at(3_000).read(), time);
     }
 
@@ -90,11 +127,11 @@ mod tests {
         let data = tempfile::tempdir().unwrap();
         let this_boot = || TimeFile::new(data.path(), Duration::ZERO);
         let in_boot = |id: Option<&str>| TimeFile { boot: id.map(String::from), ..this_boot() };
-        in_boot(Some("an earlier one")).keep(1_798_882_359_487);
-        assert_eq!(in_boot(Some("an earlier one")).read(), Some(1_798_882_359_487));
+        in_boot(Some("an earlier one")).keep(kept(1_798_882_359_487));
+        assert_eq!(in_boot(Some("an earlier one")).read(), Some(kept(1_798_882_359_487)));
         assert_eq!(this_boot().read(), None);
         // Nor can a system that does not name its boots tell them apart.
-        in_boot(None).keep(1_798_882_359_487);
+        in_boot(None).keep(kept(1_798_882_359_487));
         assert_eq!(in_boot(None).read(), None);
     }
 }

@@ -34,15 +34,14 @@ pub(crate) struct Identity {
 pub(crate) struct NoSeat(String);
 
 impl Identity {
-    /// Also returns the epochs that are kept with the key, and those that had to be learnt to reach the
-    /// trusted checkpoint and to find the seat: from the data folder, and then from the peers.
-    pub(crate) fn load(config: &Config) -> Result<(Self, Epochs)> {
+    /// Has yet to find its seat. Also returns the epochs that are kept with the key.
+    fn unseated(config: &Config) -> Result<(Self, Epochs)> {
         let (genesis, key) = (genesis_file::read(&config.genesis)?, KeyFile::read(&config.key)?);
         key.check_fit_for(&genesis)?;
         let mut epochs = Epochs::new(Arc::new(Committee::new(&genesis)?));
         let key_epochs = KeyEpochs::new(config, genesis.network());
         key_epochs.read(&mut epochs)?;
-        let mut identity = Self {
+        let identity = Self {
             key_epochs,
             genesis: Arc::new(genesis),
             me: ValidatorId(0),
@@ -50,6 +49,18 @@ impl Identity {
             keys: Mutex::new(vec![key.validator_keys()?]),
         };
         identity.read_keys();
+        Ok((identity, epochs))
+    }
+
+    /// The seat that the config's keys have in these epochs. It asks no peer.
+    pub(crate) fn seat_in(config: &Config, epochs: &Epochs) -> Result<Option<ValidatorId>> {
+        Ok(Self::unseated(config)?.0.find_seat(epochs))
+    }
+
+    /// Also returns the epochs that are kept with the key, and those that had to be learnt to reach the
+    /// trusted checkpoint and to find the seat: from the data folder, and then from the peers.
+    pub(crate) fn load(config: &Config) -> Result<(Self, Epochs)> {
+        let (mut identity, mut epochs) = Self::unseated(config)?;
         let unreached =
             |epochs: &Epochs| config.trusted_checkpoint.filter(|&it| !epochs.lead_through(it));
         if identity.find_seat(&epochs).is_none() || unreached(&epochs).is_some() {
