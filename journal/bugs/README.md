@@ -506,6 +506,9 @@ The letters of these ids name the part that was being tested.
 | [OP24](op24-pruned-by-seats-that-are-gone.md) | Seats that were gone counted as having pruned a notice | fixed |
 | [OP25](op25-seats-that-are-gone-are-asked.md) | Seats that were gone were still asked, and waited for | fixed |
 | [OP26](op26-names-by-seats-that-are-gone.md) | Seats that were gone, and URLs listed twice, decided which party a name means | fixed |
+| [OP30](op30-restart-in-a-glitch.md) | A restart during a glitch of the clocks brought OP22 back | fixed |
+| [OP31](op31-first-row-decides-the-offset.md) | The runbook's `AHEAD=` believed whichever validator was listed first | fixed |
+| [OP32](op32-audit-passes-a-foreign-backup.md) | `audit --backup` passed a folder that the validator refuses | fixed |
 | [PR1](pr1-lost-checkpoint.md) | one skipped checkpoint made an epoch's earlier results unprovable | fixed |
 | [RE1](re1-latest.md) | After a restart, `/v1/latest` lacks the latest transactions | fixed |
 | [RE2](re2-read-in-a-stall.md) | With `execute_on = "commit"`, reads can fail during a stall | fixed |
