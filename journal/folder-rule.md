@@ -45,7 +45,7 @@ Release 0.4.0 promised only that a repeat fails as a duplicate, and that earlier
 3. A correction goes only if its links reach a message that the journal has read, and no `TxId` of its trade is foreign. So the journal has each side that it could double.
 4. The ledger keeps no links, so any foreign side may be the successor of a file that is still there. So all trades of its trade date that began before it was found are in doubt, until the member says otherwise. The finding is recorded after those refusals, so a kill only widens the doubt.
 5. A request changes only a side that the journal has signed. If the notices show a waiver or stop that the journal lacks, any request that is there when it is found may be the old one.
-6. With pruned notices, an open trade shows by its obligation's reference. So does one that has ended in the notices that are left. One that has settled before those leaves nothing, but none settles before its date. So its correction is in doubt if that date is no later than the oldest notice. Of identical trades one goes first, and an unexplained duplicate puts the others in doubt. That holds only if their numbers have no gap.
+6. With pruned notices, an open trade shows by its obligation's reference. One that has settled leaves nothing, but none settles before its date. From then on its correction is in doubt. Of identical trades one goes first, and an unexplained duplicate puts the others in doubt. That holds only if their numbers have no gap.
 
 | Option | Verdict |
 |---|---|
@@ -59,7 +59,7 @@ Release 0.4.0 promised only that a repeat fails as a duplicate, and that earlier
 The argument has premises. An instruction is sent no earlier than the day before its trade date, which 0.4.0 did not enforce. A successor that the folder no longer has, and that nothing names, has its original's trade date and an unpruned trace. No envelope of the lost journal is still on its way.
 A message that the ledger never accepted leaves no trace at all. A folder with only such a file and no journal is the same as a new one, so no rule can hold that file back.
 
-**So the rule is an aim that the code does not always reach.** A trade can still be instructed wrongly ([FI81](bugs/fi81-txid-with-another-trade-date.md), [FI88](bugs/fi88-sent-days-ahead.md), [FI91](bugs/fi91-settled-twin-sent-into-a-gap.md), [FI95](bugs/fi95-rejected-file-sent-as-new.md)),
+**So the rule is an aim that the code does not always reach.** A trade can still be instructed wrongly ([FI81](bugs/fi81-txid-with-another-trade-date.md), [FI88](bugs/fi88-sent-days-ahead.md), [FI91](bugs/fi91-settled-twin-sent-into-a-gap.md), [FI95](bugs/fi95-rejected-file-sent-as-new.md), [FI115](bugs/fi115-mended-date-that-lies-ahead.md)),
 or cancelled wrongly ([FI84](bugs/fi84-open-trades-with-pruned-notices.md), [FI96](bugs/fi96-request-without-a-trace.md)). Members whose journals are whole pay for it too ([FI83](bugs/fi83-instruction-from-elsewhere.md), [FI89](bugs/fi89-remedies-refused-after-pruning.md)).
 
 `ForgetfulDay` in the random test loses the journal, or puts any earlier copy back, before a fifth of its runs. It archives files, sends late twins, and makes first runs with a wrong key. The code before this rule fails it within the three days that CI plays.
@@ -71,7 +71,7 @@ Every folder now needs the addresses of f+1 validators, and a correction that ov
 
 Where the ledger has no trace, only something outside the journal can help. The user's state folder was turned down above as a proof that a journal is whole, and it is none. But it can show that one is not.
 So `note.rs` keeps, for each folder's path, the hashes of rejected instructions and of the requests that have marked a trade. It is worked out from the journal at the end of each run, so it has nothing that a whole journal lacks, and refuses nothing beside one.
-It costs 65 bytes for each, and is never cut. It mends [FI95](bugs/fi95-rejected-file-sent-as-new.md), [FI96](bugs/fi96-request-without-a-trace.md) and the rest of [FI84](bugs/fi84-open-trades-with-pruned-notices.md) where only the journal is lost. The tests of the rule above lose the note too, and so do three of four forgetful days.
+It costs 65 bytes for each, and is never cut. It mends [FI95](bugs/fi95-rejected-file-sent-as-new.md), [FI96](bugs/fi96-request-without-a-trace.md) and the rest of [FI84](bugs/fi84-open-trades-with-pruned-notices.md) where only the journal is lost. With pruned notices it holds no instruction back, since [that doubled a trade](bugs/fi112-note-opens-a-gap.md). The tests of the rule above lose the note too, and so do three of four forgetful days.
 
 ## Wrong guesses
 

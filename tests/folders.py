@@ -54,12 +54,19 @@ def marks(office: Office) -> dict[bytes, t.Mark]:
     return {id: side.mark for id, side in sides if side.member == office.member}
 
 
-def lose_the_note(office: Office) -> None:
-    """What its runs have kept under the user's home, as on a new machine."""
+def the_note(office: Office) -> Path | None:
+    """What its runs have kept under the user's home."""
     for path in office.desk.network.folder.glob("tallyrun/*.folder"):
         with contextlib.suppress(FileNotFoundError):
             if path.read_text().startswith(f"{office.inbox.resolve()}\n"):
-                path.unlink()
+                return path
+    return None
+
+
+def lose_the_note(office: Office) -> None:
+    """As on a new machine."""
+    if path := the_note(office):
+        path.unlink()
 
 
 def signed(journal: Path) -> list[t.Entry]:

@@ -1,20 +1,24 @@
 """What a folder learns from a member's notices, where relays prune them at a chosen moment."""
 
 import contextlib
+import csv
 import datetime
 import io
 import json
 import re
 import urllib.error
 
+import pytest
+
 import tallyrun as t
 from devnet import eventually
 from folders import freeze, pending
-from iso import APPLE, NEXT_WEEK
+from iso import APPLE, NEXT_WEEK, TODAY
+from known_issue import KnownIssue
 from test_clearing_settler import edit_the_addresses, relay_before
 from test_folder_corrections import desk, pair  # noqa: F401
-from test_lost_journals import Folder
-from test_pruned_journals import send_and_match
+from test_lost_journals import DAY_MS, Folder
+from test_pruned_journals import send_and_match, settle
 
 
 @contextlib.contextmanager
@@ -52,6 +56,18 @@ def sell_at(folder, time, reference, *terms, **options):
     path.write_text(path.read_text().replace(f"<Dt>{NEXT_WEEK}</Dt>", f"<DtTm>{written}</DtTm>"))
 
 
+def redate(folder, reference, days_ago):
+    day = datetime.date.fromisoformat(TODAY) - datetime.timedelta(days_ago)
+    path = folder.seller.inbox / f"{reference}.xml"
+    end = "</Dt></Dt></TradDt>"
+    path.write_text(path.read_text().replace(f"{TODAY}{end}", f"{day}{end}"))
+
+
+def results(folder):
+    with open(f"{folder.seller.inbox}.results.csv") as file:
+        return list(csv.DictReader(file))
+
+
 def leave_a_notice(folder, reference):
     folder.sell(reference, 1, 1)
     send_and_match(folder, reference)
@@ -75,6 +91,7 @@ def test_a_survey_that_pruning_overtakes_goes_on_and_misses_no_open_trade(pair):
     assert asked.count(0) > 1
 
 
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="FI89")
 def test_what_fell_due_after_the_oldest_notice_can_be_corrected(pair):  # noqa: F811
     folder = Folder(pair, False)
     for reference in "pruned", "oldest":
@@ -88,7 +105,9 @@ def test_what_fell_due_after_the_oldest_notice_can_be_corrected(pair):  # noqa: 
     eventually(lambda: block_time(folder) > due)
     sell_at(folder, due, "B", 11, link="A")
     with pruning(folder, lambda number: number == 0):
-        folder.seller.send()
+        folder.desk.run(folder.seller.sending, [0, 3])
+    if any("have pruned the notices" in row["reason"] for row in results(folder)):
+        raise KnownIssue("the correction is refused, though the journal is whole")
     folder.expect("B")
 
 
@@ -110,3 +129,56 @@ def test_but_not_if_it_has_settled_since_and_only_its_match_is_pruned(pair):  # 
     with pruning(folder, lambda number: number == 0):
         assert seller.send("--again --uncorrected", 3)["B"] == "refused"
     assert pending(seller) == []
+
+
+def mend_settle_and_correct(folder, due, waits):
+    """The journal knows `A` only as rejected, and as `due`. Returns its correction's result."""
+    freeze(folder.seller)
+    sell_at(folder, due, "A")
+    folder.seller.send(status=3)
+    freeze(folder.seller, False)
+    folder.copy = folder.journal.read_bytes()
+    folder.sell("A", day=TODAY)
+    settle(folder, send_and_match(folder, "A"))
+    height = folder.desk.send([t.Transfer(0, 100, t.CASH, 1)], 0)[0].height
+    parties = folder.desk.network.get(0, f"/v1/parties?min_height={height}")
+    oldest = int(parties[folder.seller.member]["notices"])
+    # Its day is another, so that it puts no correction in doubt.
+    folder.sell("oldest", 1, 1)
+    redate(folder, "oldest", 2)
+    send_and_match(folder, "oldest")
+    folder.archive("A", "oldest")
+    if waits:
+        eventually(lambda: block_time(folder) > due)
+    folder.forget()
+    folder.sell("B", 11, link="A", day=TODAY)
+    with pruning(folder, lambda number: number < oldest):
+        folder.desk.run(folder.seller.sending, [0, 3])
+    [row] = results(folder)
+    return row
+
+
+def test_nor_if_it_was_mended_to_an_earlier_date_and_has_settled(pair):  # noqa: F811
+    folder = Folder(pair, False)
+    row = mend_settle_and_correct(folder, block_time(folder) + 5_000, waits=True)
+    assert "have pruned the notices" in row["reason"]
+    assert pending(folder.seller) == []
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="FI115")
+def test_nor_while_its_first_date_lies_ahead(pair):  # noqa: F811
+    folder = Folder(pair, False)
+    row = mend_settle_and_correct(folder, block_time(folder) + 3 * DAY_MS, waits=False)
+    if row["now"] == "pending":
+        raise KnownIssue("the correction of a settled trade is live")
+
+
+def test_a_new_folder_may_reuse_the_txid_of_a_trade_whose_match_is_pruned(pair):  # noqa: F811
+    folder = Folder(pair, False)
+    folder.sell("A", day=TODAY)
+    redate(folder, "A", 2)
+    settle(folder, send_and_match(folder, "A"))
+    folder.forget()
+    folder.sell("A", 7, 70)
+    with pruning(folder, lambda number: number == 0):
+        assert folder.seller.send() == {"A": "pending"}

@@ -11,7 +11,7 @@ import pytest
 import tallyrun as t
 from desk import ISSUER, open_desk
 from devnet import eventually
-from folders import freeze, match, offices, rejected
+from folders import freeze, match, offices, rejected, the_note
 from iso import APPLE, TODAY
 from known_issue import KnownIssue
 from test_folder_corrections import Sale
@@ -26,6 +26,14 @@ def send_and_match(folder, reference, status=0):
         lambda: [it for it in sides(folder.seller.member) if it.reference == reference]
     )
     return match(side, folder.buyer).hex()
+
+
+def settle(folder, obligation):
+    desk, seller = folder.desk, folder.seller
+    desk.run(f"upkeep issue 10 {APPLE} --to {seller.account}")
+    desk.fund({(folder.buyer.account, t.CASH): 90_00})
+    eventually(lambda: desk.owed(seller.member, due=True))
+    desk.run(f"settle {obligation}")
 
 
 def no_correction_goes_beside_an_archived_one(folder):
@@ -98,6 +106,52 @@ def a_settled_twin_is_not_sent_into_a_gap(folder):
         raise KnownIssue("a settled TxId is accepted again")
 
 
+def the_note_opens_no_gap_for_a_settled_twin(folder):
+    desk, seller = folder.desk, folder.seller
+    own = seller.account
+    [frozen] = [seller.account] = desk.empty_accounts(seller.member)
+    freeze(seller)
+    folder.sell("T1", day=TODAY)
+    seller.account = own
+    folder.sell("T2", day=TODAY)
+    settle(folder, send_and_match(folder, "T2", 3))
+    desk.send([t.Unfreeze(frozen)], seller.member)
+    yield
+    folder.forget(keeps_the_note=True)
+    assert seller.send(status=3)["T2"] == "duplicate_instruction"
+
+
+def an_old_note_rejects_no_settled_trade(folder):
+    freeze(folder.seller)
+    folder.sell("A", day=TODAY)
+    folder.seller.send(status=3)
+    freeze(folder.seller, False)
+    note = the_note(folder.seller)
+    old = note.read_bytes()
+    folder.seller.send("--again")
+    settle(folder, send_and_match(folder, "A"))
+    yield
+    note.write_bytes(old)
+    folder.forget(keeps_the_note=True)
+    shutil.rmtree(folder.seller.outbox)
+    assert folder.seller.send(status=3) == {"A": "duplicate_instruction"}
+    assert not rejected(folder.seller)
+
+
+def a_rejected_file_is_held_back(folder):
+    folder.sell("early", 1, 1)
+    send_and_match(folder, "early")
+    folder.archive("early")
+    freeze(folder.seller)
+    folder.sell("A")
+    folder.seller.send(status=3)
+    freeze(folder.seller, False)
+    yield
+    folder.forget(keeps_the_note=True)
+    if folder.seller.send() == {"A": "pending"}:
+        raise KnownIssue("a file that was advised as rejected is live")
+
+
 def a_copy_that_ends_in_an_envelope_goes_on(folder):
     folder.sell("A")
     folder.seller.send()
@@ -133,6 +187,9 @@ STORIES = {
     a_withdrawn_request_is_not_repeated: "FI84",
     a_rejected_instruction_can_be_corrected: "FI89",
     a_settled_twin_is_not_sent_into_a_gap: "FI91",
+    the_note_opens_no_gap_for_a_settled_twin: None,
+    an_old_note_rejects_no_settled_trade: None,
+    a_rejected_file_is_held_back: "FI95",
     a_copy_that_ends_in_an_envelope_goes_on: "FI94",
     a_settled_trade_is_not_advised_as_unsent: "FI97",
 }

@@ -435,7 +435,7 @@ The letters of these ids name the part that was being tested.
 | [FI85](fi85-pruning-overtakes-a-survey.md) | A folder's run fails if pruning overtakes its survey | fixed |
 | [FI87](fi87-both-members-in-one-folder.md) | After a lost journal, the two sides in one folder never match | fixed |
 | [FI88](fi88-sent-days-ahead.md) | After a lost journal, a trade that was sent days ahead is doubled | fixed in part |
-| [FI89](fi89-remedies-refused-after-pruning.md) | With pruned notices, remedies are refused although the journal is whole | fixed in part |
+| [FI89](fi89-remedies-refused-after-pruning.md) | With pruned notices, remedies are refused although the journal is whole | open |
 | [FI90](fi90-neighbouring-journals-read-whole.md) | A new bulk file reads all of the journals of instructions beside it | fixed |
 | [FI91](fi91-settled-twin-sent-into-a-gap.md) | After a lost journal and pruning, a settled trade is instructed again | open |
 | [FI92](fi92-another-amount-called-a-repeat.md) | After a lost journal, another amount passes for a repeat | fixed |
@@ -605,6 +605,11 @@ The letters of these ids name the part that was being tested.
 | [CL58](cl58-stray-pwd.md) | A stray argument with `pwd=` was repeated in an error | fixed |
 | [CN33](cn33-bookings-that-cancel-out.md) | `--funding` called a need exact although bookings had cancelled out meanwhile | fixed |
 | [FI110](fi110-search-for-sent-claims.md) | The search for claims that were sent took quadratic time | fixed |
+| [FI111](fi111-txid-of-a-settled-trade.md) | A new folder could not reuse the `TxId` of a settled trade | fixed |
+| [FI112](fi112-note-opens-a-gap.md) | A folder's note had a settled trade instructed again | fixed |
+| [FI113](fi113-mended-date-doubles-a-trade.md) | A correction doubled a trade that had been mended to an earlier date | fixed |
+| [FI114](fi114-old-note-rejects-a-settled-trade.md) | An old note had a settled trade advised as rejected | fixed |
+| [FI115](fi115-mended-date-that-lies-ahead.md) | An old journal trusts a settlement date that has been mended since | open |
 | [F10](f10-modules-share-a-count.md) | Tests of folders ran out of members if one process ran two of their modules | fixed |
 | [RE25](re25-locked-out-after-an-outage.md) | After an outage, a client that paid steadily never got through again | fixed |
 | [CL59](cl59-follower-goes-back.md) | Python's follower went back to its last transaction, and died if that was pruned | fixed |

@@ -10,4 +10,6 @@ State: fixed
 
 **Fix.** The query reads the table, with a bound that no index serves.
 
+**What it costs.** A database user with few rights needs `SELECT` on `written_transactions`, beside the five tables that the command read already.
+
 **Test.** `test_the_search_for_claims_that_were_sent_reads_no_index_once_for_each` counts the entries that are read. It fails without the fix.

@@ -1,6 +1,6 @@
 # FI89: With pruned notices, remedies are refused although the journal is whole
 
-State: fixed in part
+State: open
 
 **Who found it.** The tester of [the rule for lost journals](../folder-rule.md#lost-and-old-journals).
 
@@ -8,13 +8,14 @@ State: fixed in part
 
 **Cause.** No journal can show that it is whole. An old copy's rejected instruction may have been retried, and have settled unseen.
 
-**Fix.** The unseen time ends at the member's oldest notice, and no longer now. That alone would double a trade whose match is pruned and which has settled since, as it is in no list. So the ends in the notices count like listed obligations, and the notices are read up to a height after that list.
+**The attempt, which was undone.** The unseen time ended at the member's oldest notice, and no longer now. That alone would double a trade whose match is pruned and which has settled since, as it is in no list. So the ends in the notices counted like listed obligations.
+Both halves were wrong. The bound trusts an old journal's settlement date, and [doubled a trade](fi113-mended-date-doubles-a-trade.md). The ends [refused sound files](fi111-txid-of-a-settled-trade.md). A doubled trade is worse than this refusal.
 
-**What is open.** A settlement date before that notice, as when a member has no notice left from before today's. Send the correction without a link, or agree on a `CmonId`.
+**Meanwhile.** Send the correction without a link, or agree on a `CmonId`.
 
 | Option (on paper) | Why not |
 |---|---|
 | Trust the journal if its rejection is later than the pruning | The trade may have settled under a lost journal, and its file have failed for another reason since |
 | Bound the time by the validators' oldest block | That has no proof, and a validator may have gaps. It needs a new read on which f+1 agree |
 
-**Test.** `test_what_fell_due_after_the_oldest_notice_can_be_corrected` in `tests/test_folder_surveys.py` fails without the fix, and the next test there with the bound alone. `a_rejected_instruction_can_be_corrected` in `tests/test_pruned_journals.py` is expected to fail.
+**Test.** `test_what_fell_due_after_the_oldest_notice_can_be_corrected` in `tests/test_folder_surveys.py` and `a_rejected_instruction_can_be_corrected` in `tests/test_pruned_journals.py` are expected to fail. The tests that follow the first guard the next attempt.

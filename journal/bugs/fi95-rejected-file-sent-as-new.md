@@ -18,6 +18,8 @@ State: fixed in part
 
 **Fix.** [The note](../folder-rule.md#the-note) has the hash of each rejected instruction. One that is in it, and is new to the journal, is refused until `--again`.
 
-**What is open.** The note can be lost with the journal, and another user, machine or path has none. Nor has it what 0.4.0 rejected, or what a killed run did, until the next run. A folder with only such a file is then the same as a new one, so no rule can hold the file back.
+**What it costs.** A new folder at the same path looks like one that has lost its journal. So a rejected file that is carried over to it needs `--again`, where 0.4.0 sent it. That refusal is the lesser harm.
 
-**Test.** `test_a_rejected_file_is_not_sent_because_the_journal_is_lost` in `tests/test_lost_journals.py` fails without the fix. `test_nor_because_the_users_home_is_lost_with_it` is expected to fail.
+**What is open.** With pruned notices the note [is not heeded](fi112-note-opens-a-gap.md). It can be lost with the journal, and another user, machine or path has none. Nor has it what 0.4.0 rejected, or what a killed run did, until the next run. A folder with only such a file is then the same as a new one, so no rule can hold the file back.
+
+**Test.** `test_a_rejected_file_is_not_sent_because_the_journal_is_lost` in `tests/test_lost_journals.py` fails without the fix. `test_nor_because_the_users_home_is_lost_with_it`, and `a_rejected_file_is_held_back` in `tests/test_pruned_journals.py`, are expected to fail.

@@ -215,7 +215,10 @@ impl Instructor<'_> {
         let by_link =
             unknown.or(unclear).map(|it| Reason::new("INVL", format!("Lnkgs: {it}; {remedy}")));
         let by_rival = || doubts.unless_uncorrected(it.thread).filter(|_| !self.are_uncorrected);
-        let is_forgotten = it.age == self.run && !self.again && self.note.has_rejected(it.content);
+        // With pruned notices, only the ledger's answer to this one shows whether it, or a twin, has settled.
+        let heeds_the_note = !self.again && !self.survey.may_miss(None);
+        let is_forgotten =
+            it.age == self.run && heeds_the_note && self.note.has_rejected(it.content);
         let by_note = || is_forgotten.then(|| Reason::other(WAS_REJECTED));
         doubts
             .refusal(it.thread, it.terms, it.amends)

@@ -17,8 +17,8 @@ use tallyrun_iso20022::{
     trade_id,
 };
 use tallyrun_protocol::{
-    Checkpoint, DatedEnd, DatedInstruction, Digest, Height, Instruction, Mark, Obligation, PartyId,
-    Reference, Timestamp,
+    Checkpoint, DatedEnd, DatedInstruction, Digest, Height, Instruction, Mark, PartyId, Reference,
+    Timestamp,
     api::{Code, Whose},
 };
 
@@ -78,15 +78,6 @@ pub(super) struct Survey {
     marked: HashMap<(PartyId, Digest), BTreeSet<Height>>,
     /// If notices are pruned: the time up to which a trade may have settled unseen.
     blind_until: Option<Timestamp>,
-}
-
-/// Of a member's notices, without a gap.
-#[derive(Default)]
-struct Reading {
-    /// The time of the first. No pruned one is later.
-    oldest: Option<Timestamp>,
-    /// The trades that have ended in them, and had matched before.
-    ends: Vec<(Reference, Obligation)>,
 }
 
 impl Survey {
@@ -156,41 +147,43 @@ impl Survey {
         }
         // In the east, the trade date begins before its midnight in UTC.
         let is_reached = |block: &Checkpoint| block.time + Timestamp::DAY_MS >= first_day;
-        let (mut listed, mut searches) = (None, 0);
-        let reading = loop {
+        let mut searches = 0;
+        let is_whole = loop {
             let span = client.agreed_notices_since(member, is_reached, *timeout).await?;
-            if !span.is_whole && listed.is_none() {
-                // The notices must reach beyond this list, or one that ends in between would be in neither.
-                listed = Some(client.agreed_obligations_of(member, *timeout).await?);
-                continue;
-            }
             searches += 1;
             let notices = client.notices(member, span.numbers.start);
             match self.follow(member, notices, span.numbers, *timeout).await {
                 Err(error) if is_pruned(&error) && searches < MOST_SEARCHES => {}
-                read => break read?,
+                read => break read.map(|()| span.is_whole)?,
             }
         };
-        let Some(listed) = listed else { return Ok(()) };
-        let open = listed.iter().flat_map(|it| {
-            let sides =
-                it.obligation.sides().into_iter().zip([it.low_reference, it.high_reference]);
-            let own = sides.filter(|(side, _)| side.member == member);
-            own.map(|(_, reference)| (reference, it.obligation))
-        });
-        let unknown = open.chain(reading.ends).filter(|(_, owed)| !self.known.contains(&owed.id));
-        for (reference, owed) in Vec::from_iter(unknown) {
-            let obligation = owed.id;
-            if intents.find(reference).is_some() {
-                self.add(Foreign { member, reference, obligation, side: None, known_from: None });
-            } else {
-                self.used.insert((member, obligation));
-                let day = owed.trade.as_ref().and_then(trade_id::day);
-                self.unexplained.extend(day.map(|day| (day, reference)));
+        if is_whole {
+            return Ok(());
+        }
+        for listed in client.agreed_obligations_of(member, *timeout).await? {
+            let references = [listed.low_reference, listed.high_reference];
+            let obligation = listed.obligation.id;
+            let is_known = self.known.contains(&obligation);
+            for (side, reference) in listed.obligation.sides().into_iter().zip(references) {
+                if side.member != member || is_known {
+                    continue;
+                }
+                if intents.find(reference).is_some() {
+                    self.add(Foreign {
+                        member,
+                        reference,
+                        obligation,
+                        side: None,
+                        known_from: None,
+                    });
+                } else {
+                    self.used.insert((member, obligation));
+                    let day = listed.obligation.trade.as_ref().and_then(trade_id::day);
+                    self.unexplained.extend(day.map(|day| (day, reference)));
+                }
             }
         }
-        let blind_until = reading.oldest.unwrap_or_else(|| client.now());
-        self.blind_until = self.blind_until.max(Some(blind_until));
+        self.blind_until = Some(client.now());
         Ok(())
     }
 
@@ -200,16 +193,13 @@ impl Survey {
         mut notices: NoticeFollower,
         numbers: Range<u64>,
         within: Duration,
-    ) -> Result<Reading, ReadError> {
-        let mut reading = Reading::default();
-        let (mut marks, mut matched) = (HashMap::new(), HashSet::new());
+    ) -> Result<(), ReadError> {
+        let mut marks = HashMap::new();
         for _ in numbers {
             let certified = notices.next(within).await?;
-            reading.oldest.get_or_insert(certified.proof.checkpoint().time);
             for event in &certified.notice.events {
                 if let Some((end, &side)) = event.instruction() {
                     self.meet(event.reference, side);
-                    matched.extend(side.obligation(end));
                     if matches!(end, DatedEnd::Cancelled | DatedEnd::Expired) {
                         self.unmatched.insert(side.id());
                     }
@@ -217,9 +207,6 @@ impl Survey {
                     let mark = premises::mark_of(owed, member);
                     if change.ends(owed) {
                         self.ended.insert(owed.id);
-                        if !matched.remove(&owed.id) && owed.trade.is_some() {
-                            reading.ends.push((event.reference, *owed));
-                        }
                     } else if mark == Mark::None {
                         marks.remove(&owed.id);
                     } else if marks.insert(owed.id, mark) != Some(mark) {
@@ -231,7 +218,7 @@ impl Survey {
                 }
             }
         }
-        Ok(reading)
+        Ok(())
     }
 
     fn meet(&mut self, reference: Reference, side: DatedInstruction) {
