@@ -50,6 +50,8 @@ CERTIFICATES = {
     "pinned": ("localhost", "pinned", SERVER, 9),
     "stale": ("stale", "root", AUTHORITY, -1),
     "by-stale": ("localhost", "stale", SERVER, 9),
+    "strict": ("strict", "root", f"{AUTHORITY}\ninhibitAnyPolicy=critical,0", 9),
+    "by-strict": ("localhost", "strict", SERVER, 9),
     "lower": ("lower", "middle", AUTHORITY, 9),
     "by-lower": ("localhost", "lower", SERVER, 9),
     "rekeyed": ("root", "root", f"{AUTHORITY}\nauthorityKeyIdentifier=keyid:always", 9),
@@ -118,27 +120,41 @@ def test_it_judges_a_certificate_as_psql_does(verdicts):
 
 
 @pytest.mark.parametrize(
-    ("own", "authorities", "is_taken"),
+    ("own", "authorities"),
     [
-        ("by-lapsed", "lapsed", False),
-        ("by-lapsed", "lapsed root", False),
-        ("sound", "lapsed root", True),
-        ("by-lay", "lay", False),
-        ("pinned", "pinned", True),
-        ("by-middle", "middle", False),
-        ("by-middle", "middle twin", False),
-        ("by-lower", "middle root", True),
-        ("by-stale", "stale root", False),
-        ("by-leaf", "leaf root", False),
-        ("by-rekeyed", "rekeyed", False),
-        ("by-ancient", "ancient", True),
-        ("by-signer", "signer", True),
-        ("by-mute", "mute", False),
-        ("by-postal", "postal", False),
+        ("sound", "lapsed root"),
+        ("pinned", "pinned"),
+        ("by-lower", "middle root"),
+        ("by-strict", "strict root"),
+        ("by-ancient", "ancient"),
+        ("by-signer", "signer"),
     ],
 )
-def test_it_judges_the_named_authority_as_psql_does(verdicts, own, authorities, is_taken):
-    assert verdicts(own, authorities) == (is_taken, is_taken)
+def test_it_takes_the_named_authorities_that_psql_takes(verdicts, own, authorities):
+    assert verdicts(own, authorities) == (True, True)
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="EX52")
+@pytest.mark.parametrize(
+    ("own", "authorities"),
+    [
+        ("by-lapsed", "lapsed"),
+        ("by-lapsed", "lapsed root"),
+        ("by-lay", "lay"),
+        ("by-middle", "middle"),
+        ("by-middle", "middle twin"),
+        ("by-stale", "stale root"),
+        ("by-leaf", "leaf root"),
+        ("by-rekeyed", "rekeyed"),
+        ("by-mute", "mute"),
+        ("by-postal", "postal"),
+    ],
+)
+def test_it_judges_the_named_authority_as_psql_does(verdicts, own, authorities):
+    by_psql, by_the_export = verdicts(own, authorities)
+    assert not by_psql
+    if by_the_export:
+        raise KnownIssue
 
 
 @pytest.mark.xfail(strict=True, raises=KnownIssue, reason="EX38")

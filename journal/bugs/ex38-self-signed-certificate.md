@@ -10,6 +10,6 @@ State: open
 
 **What a fix needs.** A verifier of our own, with its checks of names, dates and signatures.
 
-**Attempt, undone.** 5069fdc2 had one, for certificates that are in the authority's file or of version 1. It agreed with `psql` on our 13 cases. Of a tester's 26 servers it took 12 that `psql` refuses, where rustls took three, which were [EX52](ex52-any-named-authority-is-trusted.md). A needless refusal is the lesser fault.
+**Attempt, undone.** 5069fdc2 had one, for certificates that are in the authority's file or of version 1. It agreed with `psql` on our 13 cases. Of a tester's 26 servers it took 12 that `psql` refuses, where rustls takes three, which are [EX52](ex52-any-named-authority-is-trusted.md). A needless refusal is the lesser fault.
 
 **Test.** `test_a_self_signed_certificate_may_be_its_own_authority` in `tests/test_export_connections.py`. It is expected to fail, and so is `test_it_takes_the_older_kinds_of_certificate_that_psql_takes`.

@@ -1,21 +1,25 @@
 # EX52: the export trusts named authorities that `psql` refuses
 
-State: fixed
+State: open
 
 **Found by** the tester of the attempt at [EX38](ex38-self-signed-certificate.md). It is older than that attempt.
 
-**How it showed.** With `verify-full`, the export connected to 3 of 26 servers although `psql` refused them. The certificate in `sslrootcert` has signed the server's, but it has expired, says that it is no authority, or is an intermediate without its root.
+**How it shows.** With `verify-full`, the export connects to 3 of 26 servers although `psql` refuses them. The certificate in `sslrootcert` has signed the server's, but it has expired, says that it is no authority, or is an intermediate without its root.
 
 **Cause.** rustls takes each certificate of that file as an anchor of trust, and does not check its dates, its issuer or its right to sign.
 
-**Fix.** The file, or the system's bundle, is parsed with `x509-cert`. Only a root is an anchor, while its dates hold, and if its basic constraints, key usage and purposes let it issue a server's certificate.
-A self-signed certificate that is no authority vouches only for itself. All others are handed to rustls as possible links of a chain. A file without a valid root is an error.
+**Attempt, undone.** 2f87b019 parsed the file with `x509-cert`, and made only a root an anchor, while its dates held and it might issue. The others went to rustls as possible links of a chain.
+It agreed with `psql` on our 15 cases, nine of which had failed. But of a tester's 41 it refused 14 that `psql` and the old code take. Under `prefer`, 12 of those went in the clear, which is worse than this bug.
 
-**Options.** To drop bad certificates once, as the file is read, would need our own check of an intermediate's signature, and would miss a root that expires, or becomes valid, while the exporter runs.
-So the anchors are chosen for each connection. Unlike in the attempt at EX38, names, signatures and chains are left to rustls, which gets no anchor that it did not have before.
+| What it refused | Why |
+|---|---|
+| An intermediate beside its root, signed with ECDSA and SHA-512, P-521, Ed448 or PSS with the longest salt | As a link it must be checked, and `ring` lacks these |
+| An intermediate with a critical extension about policies | rustls knows none of them |
+| A root with a serial of over 21 bytes, a path length over 255, or BER's `TRUE` | `x509-cert` cannot parse it, so it was dropped |
+| A root that may issue only by `nsCertType` or Microsoft's purpose SGC | OpenSSL still honours these |
 
-**What it breaks.** A file with only an intermediate needs its root. Under `prefer`, a server that now fails the check is used in the clear, like any other that fails it.
+**What is left to try.** Keep every anchor but those that are shown to be bad. The file is trusted, so an intermediate can stay one if its issuer's name leads to a valid root there, without a check of that signature.
+What cannot be parsed stays too. There was no time left for a tester to try this.
 
-**What still differs.** rustls does not apply a root's own limit on the length of a chain, nor refuse a root for a critical extension that it does not know.
-
-**Test.** `test_it_judges_the_named_authority_as_psql_does` in `tests/test_export_certificates.py`. Nine of its 15 cases failed before.
+**Test,** expected to fail: `test_it_judges_the_named_authority_as_psql_does` in `tests/test_export_certificates.py`.
+`test_it_takes_the_named_authorities_that_psql_takes` beside it passes, and has an intermediate of a kind that the attempt refused.

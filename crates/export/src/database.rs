@@ -1,6 +1,5 @@
 //! Connecting to PostgreSQL, and loading rows into it in bulk.
 
-mod authorities;
 mod connection;
 mod hosts;
 mod options;

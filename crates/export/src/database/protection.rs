@@ -3,9 +3,8 @@
 use std::{env, path::PathBuf, sync::Arc};
 
 use rustls::{
-    ClientConfig, SupportedProtocolVersion,
-    crypto::CryptoProvider,
-    pki_types::{CertificateDer, UnixTime, pem::PemObject},
+    ClientConfig, RootCertStore, SupportedProtocolVersion,
+    pki_types::{CertificateDer, pem::PemObject},
     version::{TLS12, TLS13},
 };
 use tokio_postgres::{
@@ -15,7 +14,6 @@ use tokio_postgres::{
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 use super::{
-    authorities::Authorities,
     hosts::Host,
     options::{Options, Setting},
 };
@@ -78,20 +76,18 @@ impl Protection {
             config.ssl_negotiation(SslNegotiation::Direct);
         }
 
+        let authorities = match wish {
+            Wish::Disable => RootCertStore::empty(),
+            // TLS comes only after the clear was refused, so without authorities there is no connection.
+            Wish::Allow => authorities(options).unwrap_or(RootCertStore::empty()),
+            Wish::Prefer | Wish::Require => authorities(options)?,
+        };
         #[expect(deprecated, reason = "ring is not post-quantum, but needs only a C compiler")]
         let provider = Arc::new(rustls::crypto::ring::default_provider());
-        let none = Authorities::new(Vec::new(), provider.clone());
-        let authorities = match wish {
-            Wish::Disable => none,
-            // TLS comes only after the clear was refused, so without authorities there is no connection.
-            Wish::Allow => authorities(options, provider.clone()).unwrap_or(none),
-            Wish::Prefer | Wish::Require => authorities(options, provider.clone())?,
-        };
         let mut tls = ClientConfig::builder_with_provider(provider)
             .with_protocol_versions(&versions(options)?)
             .expect("ring has both versions")
-            .dangerous()
-            .with_custom_certificate_verifier(Arc::new(authorities))
+            .with_root_certificates(authorities)
             .with_no_client_auth();
         tls.enable_sni = options.choice("sslsni", &[("0", false), ("1", true)])?.unwrap_or(true);
         tls.alpn_protocols = vec![b"postgresql".into()];
@@ -134,14 +130,16 @@ fn versions(options: &Options) -> Result<Vec<&'static SupportedProtocolVersion>,
     Ok([(3, &TLS13), (2, &TLS12)].into_iter().filter_map(allowed).collect())
 }
 
-fn authorities(options: &Options, provider: Arc<CryptoProvider>) -> Result<Authorities, Error> {
+fn authorities(options: &Options) -> Result<RootCertStore, Error> {
     let named = match options.get("sslrootcert") {
         Some(Setting { value, .. }) if value == "system" => None,
         Some(Setting { source, value }) => Some((*source, PathBuf::from(value))),
         None => users_file("root.crt").map(|file| ("the default of sslrootcert", file)),
     };
+    let mut authorities = RootCertStore::empty();
     let Some((source, file)) = named else {
-        return Ok(Authorities::new(rustls_native_certs::load_native_certs().certs, provider));
+        authorities.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+        return Ok(authorities);
     };
     if let Some(revoked) = users_file("root.crl") {
         return Err(Error::Setting(format!(
@@ -155,10 +153,9 @@ fn authorities(options: &Options, provider: Arc<CryptoProvider>) -> Result<Autho
     let certificates = CertificateDer::pem_file_iter(&file)
         .and_then(Iterator::collect::<Result<Vec<_>, _>>)
         .map_err(|error| unusable(error.to_string()))?;
-    let authorities = Authorities::new(certificates, provider);
-    match authorities.defect(UnixTime::now()) {
-        Some(defect) => Err(unusable(defect.into())),
-        None => Ok(authorities),
+    match authorities.add_parsable_certificates(certificates) {
+        (0, _) => Err(unusable("it holds no certificate in PEM".into())),
+        _ => Ok(authorities),
     }
 }
 
