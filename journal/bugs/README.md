@@ -366,7 +366,7 @@ The letters of these ids name the part that was being tested.
 | [EX38](ex38-self-signed-certificate.md) | The export refuses certificates that `psql` takes | open |
 | [EX50](ex50-migration-never-gets-its-locks.md) | short readers can starve the export's migration | fixed |
 | [EX51](ex51-hung-server-behind-a-pooler.md) | the export did not notice a server that hung behind a pooler | open |
-| [EX52](ex52-any-named-authority-is-trusted.md) | the export trusts named authorities that `psql` refuses | fixed |
+| [EX52](ex52-any-named-authority-is-trusted.md) | the export trusts named authorities that `psql` refuses | open |
 | [FE1](fe1-small-mtu.md) | On a path whose packets are too small, a validator sticks and says `no quorum` | fixed |
 | [FE2](fe2-expiring-certificate.md) | Health stays good when the API's certificate has expired, and a reload takes such a one | fixed |
 | [FE3](fe3-ipv6-only.md) | The configs of a ceremony with IPv6 addresses alone do not start | fixed |
@@ -527,7 +527,7 @@ The letters of these ids name the part that was being tested.
 | [RE16](re16-rejected-chain-goes-on.md) | a forked validator joined the other chain, so choosing its chain went on with the rejected one | fixed |
 | [RE17](re17-read-from-before-the-start.md) | in a stall, a restarted validator answered from before its start | fixed |
 | [RE20](re20-pruned-ending.md) | An end that all have pruned is answered as not yet known | fixed |
-| [RE21](re21-refused-for-good-and-served.md) | A height in a gap is refused for good, and then served | fixed |
+| [RE21](re21-refused-for-good-and-served.md) | A height in a gap is refused for good, and then served | open |
 | [RE22](re22-healthy-after-a-pause.md) | After a pause, a validator is healthy for a moment while far behind | fixed |
 | [RE23](re23-late-beside-many-expired.md) | A client's line stood still while its front kept expiring | fixed |
 | [S1](s1-one-liar-frees-a-gain.md) | one validator's false list made the settler pay a gain before its loss | fixed |

@@ -13,7 +13,7 @@ After two minutes the validator had 4,138 files open, and with a limit of 4,096 
 
 - Each peer's footholds may begin 16 stretches in an hour. The share is renewed, since an honest peer may have more holes.
 - No foothold is taken once there are as many stretches as a sixteenth of the limit on open files, or 1,024.
-- A round may take several turns. Each tries the latest gap, the one that honest peers are supplying, and as many others as there is time for, but at least one. No gap is given up before a round has ended.
+- A round may take several turns. Each tries the latest gap, the one that honest peers are supplying, and as many others as there is time for, but at least one.
 
 A limit of a few dozen stretches for all was not chosen. Ordinary filling makes stretches too, so an old archive would never have taken a foothold again.
 

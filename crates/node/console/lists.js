@@ -13,7 +13,7 @@ export async function patiently(path, tries = TRIES) {
   try {
     return await get(path);
   } catch (error) {
-    if (!error.retryAfterMs || error.code === "pruned" || tries === 1) throw error;
+    if (!error.retryAfterMs || tries === 1) throw error;
     await new Promise((resolve) => setTimeout(resolve, error.retryAfterMs));
     return patiently(path, tries - 1);
   }

@@ -11,7 +11,6 @@
 //! | `releases` | `ordering` | `api` |
 //! | `registry` | `execute` | `api` |
 //! | `snapshot_search` | `transfer` | `api` |
-//! | `given_up` | `backfill` | `api` |
 //!
 //! And these are *meeting places*, where one thread leaves something for another:
 //!
@@ -49,7 +48,7 @@ use crate::{
     setup::identity::Identity,
     snapshots::{SnapshotStore, writer},
     sync::rival_ends::Judge,
-    sync::{backfill::given_up::GivenUp, epochs, queries, snapshots::state_sync},
+    sync::{epochs, queries, snapshots::state_sync},
     upgrade::releases::Releases,
 };
 
@@ -65,7 +64,6 @@ pub(crate) struct Dealt {
     pub epochs: epochs::Handles,
     pub api: api::shared::Shared,
     pub mending_trouble: Writer<Option<String>>,
-    pub given_up: Writer<GivenUp>,
 }
 
 pub(crate) fn deal(
@@ -87,7 +85,6 @@ pub(crate) fn deal(
 
     let (node_status, snapshot_search) = (Writer::default(), Writer::default());
     let (pruning_trouble, mending_trouble) = (Writer::default(), Writer::default());
-    let given_up = Writer::default();
     let registry = Writer::new(Arc::new(Registry::new(&genesis)?));
     let releases = Releases::default();
     let latest = Arc::<Mutex<Latest>>::default();
@@ -128,7 +125,6 @@ pub(crate) fn deal(
             registry: registry.reader(),
             snapshot_search: snapshot_search.reader(),
             history_troubles: [pruning_trouble.reader(), mending_trouble.reader()],
-            given_up: given_up.reader(),
             old_blocks: api::old_blocks::cache(),
             tickets: tickets.clone(),
             holds: holds.clone(),
@@ -172,7 +168,6 @@ pub(crate) fn deal(
         },
         signatures: sigverify.clone(),
         mending_trouble,
-        given_up,
         snapshots: writer::Handles {
             trouble: pruning_trouble,
             genesis: genesis.clone(),

@@ -175,7 +175,7 @@ async fn unprovable_block(caller: &Caller, height: Height) -> Result<Arc<Execute
         let Progress { executed, gaps_checked, .. } = shared.certification.progress();
         let unchecked = store::Heights::from_iter([gaps_checked.unwrap_or(height) + 1..=executed]);
         if unchecked.without(&shared.history.with_results()).count() > 0 {
-            return Err(unlinked(shared, height));
+            return Err(pruned(shared));
         }
         let (checkpoint, results) = stored_results(shared, height)?;
         Ok(Arc::new(ExecutedBlock::unprovable(checkpoint, results)))
@@ -198,7 +198,7 @@ pub(crate) async fn proof(
     block: &ExecutedBlock,
 ) -> Result<CheckpointProof, Problem> {
     if block.is_unprovable {
-        return Err(unlinked(&caller.shared, block.checkpoint.height));
+        return Err(pruned(&caller.shared));
     }
     let (shared, proof) = (&caller.shared, block.proof().await);
     let basis = match proof {
@@ -225,8 +225,7 @@ pub(crate) fn certified_block(
     index: u32,
 ) -> Result<(CertifiedBlock, Waste), Problem> {
     let (proof, BlockResults { envelopes: results, notices }) = proven(shared, height)?;
-    let committed =
-        shared.history.committed(height).map_err(unreadable(|| pruned(shared, height)))?;
+    let committed = shared.history.committed(height).map_err(unreadable)?;
     let protocol = shared.epochs.lock().at(height).record().protocol;
     let batches = committed.ok_or_else(|| lacks(shared, height))?.batches;
     let end = |result: &EnvelopeResult| result.first_index as usize + result.outcomes.len();
@@ -253,15 +252,14 @@ pub(crate) fn missing(shared: &Shared) -> u64 {
 
 pub(crate) fn check_held(shared: &Shared, height: Height) -> Result<(), Problem> {
     if height < oldest(shared) && !shared.history.whole_heights().contains(height) {
-        return Err(pruned(shared, height));
+        return Err(pruned(shared));
     }
     Ok(())
 }
 
 /// Also of a height whose block has been pruned.
 pub(crate) fn proof_of(shared: &Shared, height: Height) -> Result<CheckpointProof, Problem> {
-    let lack = || unlinked(shared, height);
-    let checkpoint = shared.history.checkpoint(height).map_err(unreadable(lack))?;
+    let checkpoint = shared.history.checkpoint(height).map_err(unreadable)?;
     stored_proof(shared, &checkpoint.ok_or_else(|| lacks(shared, height))?)
 }
 
@@ -271,16 +269,14 @@ fn proven(shared: &Shared, height: Height) -> Result<(CheckpointProof, BlockResu
 }
 
 fn stored_results(shared: &Shared, height: Height) -> Result<(Checkpoint, BlockResults), Problem> {
-    let results = shared.history.results(height).map_err(unreadable(|| pruned(shared, height)))?;
-    results.ok_or_else(|| lacks(shared, height))
+    shared.history.results(height).map_err(unreadable)?.ok_or_else(|| lacks(shared, height))
 }
 
 fn stored_proof(shared: &Shared, checkpoint: &Checkpoint) -> Result<CheckpointProof, Problem> {
     let (history, height) = (&shared.history, checkpoint.height);
     let end = shared.epochs.lock().end_of(checkpoint.epoch).cloned();
-    let lack = || unlinked(shared, height);
     let certificate = match end {
-        None => history.certificate(height).map_err(unreadable(lack))?,
+        None => history.certificate(height).map_err(unreadable)?,
         end => end,
     };
     // While catching up, the certificate can be for a height that is not executed yet.
@@ -288,16 +284,18 @@ fn stored_proof(shared: &Shared, checkpoint: &Checkpoint) -> Result<CheckpointPr
         || retry(Code::CatchingUp, format!("height {height} has no proof here yet"), 100);
     history
         .proof(checkpoint, certificate.ok_or_else(unproven)?)
-        .map_err(unreadable(lack))?
+        .map_err(unreadable)?
         // A snapshot may have taken the validator off the chain that this height is of.
         .filter(CheckpointProof::is_linked)
         .ok_or_else(unproven)
 }
 
-fn unreadable(lack: impl FnOnce() -> Problem) -> impl FnOnce(store::Error) -> Problem {
-    |error| match error {
+fn unreadable(error: store::Error) -> Problem {
+    match error {
         // The store has logged the damage, and counts the height as a gap.
-        store::Error::Pruned | store::Error::Damaged { .. } => lack(),
+        store::Error::Pruned | store::Error::Damaged { .. } => {
+            refuse(Code::Pruned, store::Error::Pruned)
+        }
         _ => internal(error),
     }
 }
@@ -306,36 +304,12 @@ fn unreadable(lack: impl FnOnce() -> Problem) -> impl FnOnce(store::Error) -> Pr
 /// a height that the store claims to hold is a fault.
 fn lacks(shared: &Shared, height: Height) -> Problem {
     if !shared.history.whole_heights().contains(height) {
-        return pruned(shared, height);
+        return pruned(shared);
     }
     internal(format!("the store lacks a part of height {height}"))
 }
 
-fn pruned(shared: &Shared, height: Height) -> Problem {
-    let is_given_up = shared.given_up.lock().heights.contains(height);
-    lacking(is_given_up, holdings(shared))
-}
-
-/// For want of the height's checkpoint, or of one that its proof leads through.
-fn unlinked(shared: &Shared, height: Height) -> Problem {
-    let is_given_up = shared.given_up.lock().may_bar_proof_of(height);
-    lacking(is_given_up, holdings(shared))
-}
-
-/// It can be in any gap of the results.
-pub(crate) fn lacks_notice(shared: &Shared, number: u64) -> Problem {
-    let executed =
-        store::Heights::from_iter([Height(1)..=shared.certification.progress().executed]);
-    let gaps = executed.without(&shared.history.with_results());
-    let is_given_up = gaps.without(&shared.given_up.lock().heights).count() == 0;
-    lacking(is_given_up, format!("this validator lacks notice {number}"))
-}
-
-fn holdings(shared: &Shared) -> String {
+fn pruned(shared: &Shared) -> Problem {
     let held = shared.history.whole_heights();
-    format!("of the chain's heights this validator holds {held}; ask another")
-}
-
-fn lacking(is_given_up: bool, message: String) -> Problem {
-    if is_given_up { refuse(Code::Pruned, message) } else { retry(Code::Pruned, message, RETRY_MS) }
+    refuse(Code::Pruned, format!("of the chain's heights this validator holds {held}; ask another"))
 }

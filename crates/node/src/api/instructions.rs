@@ -3,7 +3,7 @@
 use serde::Deserialize;
 use tallyrun_protocol::{
     CertifiedNotice, Digest, Height, Notice, PartyId,
-    api::{NOTICES_PAGE_BYTES, PendingInstruction, PendingSide, Problem, Whose},
+    api::{Code, NOTICES_PAGE_BYTES, PendingInstruction, PendingSide, Problem, Whose},
     codec,
 };
 use tokio::time::timeout_at;
@@ -15,7 +15,7 @@ use super::{
     history, lists,
     reply::Reply,
 };
-use crate::certification::ExecutedBlock;
+use crate::{certification::ExecutedBlock, clients::problem::refuse};
 
 #[derive(Clone, Copy, Default, Deserialize)]
 #[serde(default)]
@@ -130,7 +130,8 @@ async fn notice(
         None => history::search_notices(caller, Notice::id(member, number), look).await?,
         recent => recent,
     };
-    let (block, position) = found.ok_or_else(|| history::lacks_notice(shared, number))?;
+    let lacking = || refuse(Code::Pruned, format!("this validator lacks notice {number}"));
+    let (block, position) = found.ok_or_else(lacking)?;
     if !is_first && !block.is_certified() {
         return Ok(None);
     }

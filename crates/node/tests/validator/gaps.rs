@@ -11,8 +11,8 @@ use std::{
 use tallyrun_consensus::Message;
 use tallyrun_node::{Hooks, audit, config::History};
 use tallyrun_protocol::{
-    Block, Certified, CertifiedBlock, CheckpointProof, Envelope, Height,
-    api::{Code, Fate, Problem},
+    Block, Certified, CertifiedBlock, Envelope, Height,
+    api::{Code, Fate},
 };
 
 use crate::{
@@ -121,41 +121,6 @@ async fn after_each_validator_has_been_away_every_one_serves_the_whole_chain() {
     assert_eq!(network.until(3, |status| status.certified > last).await.oldest, Height(1));
 }
 
-/// The refusal, if it is for lack of history.
-async fn lack(network: &Network, validator: usize, path: &str) -> Option<Problem> {
-    let (_, body) = network.exchange(validator, &format!("GET {path} HTTP/1.0"), &[]).await;
-    serde_json::from_str(&body).ok().filter(|problem: &Problem| problem.code == Code::Pruned)
-}
-
-#[tokio::test]
-async fn a_gap_that_may_yet_be_filled_is_not_refused_for_good() {
-    let mut network = Network::lay_out(4);
-    for peer in 0..2 {
-        network.config(peer).history = History { retention_mib: Some(0), ..frequent() };
-    }
-    network.start_the_rest().await;
-    network.stop(3);
-    let skipped = network.settle(0, &network.payment(1, 100_000)).await.height() + 10;
-    for peer in 0..2 {
-        pruned_past(&network, peer, skipped).await;
-    }
-    network.until(2, |status| status.certified > skipped).await;
-    network.stop(2);
-    network.start(3, Hooks::default());
-    network.until(3, |status| status.certified > skipped).await;
-
-    let path = format!("/v1/blocks?height={skipped}");
-    let refusal = eventually(async || lack(&network, 3, &path).await).await;
-    assert!(refusal.retry_after_ms.is_some());
-    // Checkpoints are fetched only after the blocks have been asked for in vain.
-    let proof = format!("/v1/checkpoints/{skipped}");
-    eventually(async || network.get::<CheckpointProof>(3, &proof).await.ok()).await;
-    assert!(eventually(async || lack(&network, 3, &path).await).await.retry_after_ms.is_some());
-
-    network.start(2, Hooks::default());
-    eventually(async || network.get::<Vec<CertifiedBlock>>(3, &path).await.ok()).await;
-}
-
 #[tokio::test]
 async fn a_gap_that_nobody_can_fill_leaves_both_its_sides_served() {
     let mut network = Network::lay_out(4);
@@ -182,9 +147,6 @@ async fn a_gap_that_nobody_can_fill_leaves_both_its_sides_served() {
     };
     assert!(read_chain(&network, 3, before.height()).await.contains(&envelope));
     assert_eq!(page(skipped).await, Err(Code::Pruned));
-    let path = format!("/v1/blocks?height={skipped}");
-    let is_final = async || lack(&network, 3, &path).await?.retry_after_ms.is_none().then_some(());
-    eventually(is_final).await;
     assert_eq!(page(after).await.unwrap()[0].height(), after);
     assert_eq!(network.settle(3, &envelope).await.result, before.result);
     let (id, expiry) = (never_sent.id(), never_sent.content().expiry);

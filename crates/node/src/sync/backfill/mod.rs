@@ -10,12 +10,10 @@
 //! peers, by `recompute`, and so can heights whose blocks are `stranded`.
 //! `links` fetches the checkpoints that lead across what nobody holds, and `recent` the results that verdicts need.
 //! Stranded blocks, and damaged ones that are still `unexecuted`, are got `by_id`.
-//! What has been `given_up` is refused for good.
 
 mod by_id;
 mod fetcher;
 pub(crate) mod filler;
-pub(crate) mod given_up;
 mod links;
 mod page;
 mod recent;

@@ -72,7 +72,7 @@ impl Turns {
         Ok(())
     }
 
-    pub(super) fn is_within_a_round(&self) -> bool {
+    fn is_within_a_round(&self) -> bool {
         self.put_off.count() > 0
     }
 
@@ -97,22 +97,13 @@ impl Turns {
 
     /// The heights that an honest peer is supplying, and those that wait for them.
     pub(super) fn behind_supply(&self) -> Heights {
-        up_to(self.supplied)
+        self.supplied.map(|top| Height(1)..=top).into_iter().collect()
     }
 
     /// The heights for which peers are yet to be asked.
     pub(super) fn unasked(&self) -> Heights {
         self.put_off.ranges().chain(self.behind_supply().ranges()).collect()
     }
-
-    /// The heights that may yet come, though perhaps only from a liar.
-    pub(super) fn unsettled(&self) -> Heights {
-        up_to(self.paused.keys().last().copied())
-    }
-}
-
-fn up_to(top: Option<Height>) -> Heights {
-    top.map(|top| Height(1)..=top).into_iter().collect()
 }
 
 #[cfg(test)]
