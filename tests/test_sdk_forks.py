@@ -134,6 +134,23 @@ def test_a_worker_opens_a_token_that_its_parent_has_opened(tmp_path, monkeypatch
     run(program, uri)
 
 
+def test_a_worker_does_not_repeat_a_login_whose_answer_it_has_missed(tmp_path, monkeypatch):
+    token = hsm.Token(tmp_path, monkeypatch)
+    uri = token.unreliable(token.new_key("desk"))
+    with open(tmp_path / "softhsm.conf", "a") as settings:
+        settings.write("library.reset_on_fork = true\n")
+    program = f"""{FAILING_SIGNER}
+signer = t.Pkcs11Signer(sys.argv[1] + "&timeout=5s")
+def miss():
+    (hang := pin.with_name("hang-login")).touch()
+    fail("has not answered")
+    hang.unlink()
+    fail("has not answered")
+in_turns(1, miss)
+"""
+    run(program, uri)
+
+
 @pytest.mark.anyio
 async def test_a_task_that_submits_again_to_a_closed_client_lets_others_run(network):
     async with t.Client.open(network.folder) as client:

@@ -14,6 +14,7 @@ from .parties import KeyUse, ProvenKey
 
 _TOKEN = 1
 _WRONG_PIN = "the PIN is incorrect"
+_TIMED_OUT = "has not answered within"
 
 
 class Pkcs11Signer:
@@ -61,14 +62,16 @@ class Pkcs11Signer:
         return sign_pass(self, network, expiry, url)
 
     def _session(self) -> tuple[_native.Bridge, bytes]:
-        """Threads share one attempt to open it. If that fails, the next call makes another."""
+        """Threads share one attempt to open it. After a known failure, a later call tries again."""
         new: Future[tuple[_native.Bridge, bytes]] = Future()
         session = self._sessions.setdefault(os.getpid(), new)
         if session is new:
             try:
                 new.set_result(self._open())
             except BaseException as error:
-                del self._sessions[os.getpid()]
+                # A login that has timed out may yet be refused, unheard.
+                if _TIMED_OUT not in str(error):
+                    del self._sessions[os.getpid()]
                 new.set_exception(error)
                 raise
         return session.result()
