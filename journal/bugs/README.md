@@ -613,3 +613,7 @@ The letters of these ids name the part that was being tested.
 | [F10](f10-modules-share-a-count.md) | Tests of folders ran out of members if one process ran two of their modules | fixed |
 | [RE25](re25-locked-out-after-an-outage.md) | After an outage, a client that paid steadily never got through again | fixed |
 | [CL59](cl59-follower-goes-back.md) | Python's follower went back to its last transaction, and died if that was pruned | fixed |
+| [CL60](cl60-amounts-from-another.md) | From the 17th page on, another validator than the home gave the amounts | fixed |
+| [CL61](cl61-one-balancer-in-all-lines.md) | One balancer's URL in every line no longer failed over | fixed |
+| [CL62](cl62-slow-executor-never-counts.md) | A validator that executes slowly never counted for the present height | fixed |
+| [CL63](cl63-slow-refusal-of-a-pin.md) | A forked worker repeated a PIN whose refusal came after its time limit | fixed |

@@ -13,3 +13,5 @@ State: fixed
 **What it costs.** A database user with few rights needs `SELECT` on `written_transactions`, beside the five tables that the command read already.
 
 **Test.** `test_the_search_for_claims_that_were_sent_reads_no_index_once_for_each` counts the entries that are read. It fails without the fix.
+
+**Cost.** The command's role must be able to read `written_transactions`, as it must `written_obligations`.

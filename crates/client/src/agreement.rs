@@ -266,6 +266,8 @@ struct Panel<'a> {
     seats: Vec<OnceCell<Option<ValidatorId>>>,
     /// One for each address. The first are asked first, and the rest only if those do not agree soon.
     order: Mutex<Vec<usize>>,
+    /// That order at first. Of entries that count as equal, that of the earliest is taken, which is the home's.
+    rank: Vec<usize>,
 }
 
 impl<'a> Panel<'a> {
@@ -290,6 +292,7 @@ impl<'a> Panel<'a> {
             within,
             may_be_small: true,
             seats: shared.links.iter().map(|_| OnceCell::new()).collect(),
+            rank: order.clone(),
             order: Mutex::new(order),
         })
     }
@@ -323,6 +326,7 @@ impl<'a> Panel<'a> {
                         Ok((seat, page)) => {
                             votes.retain(|vote| vote.validator != validator);
                             votes.push(Vote { validator, seat, page });
+                            votes.sort_by_key(|vote| self.rank.iter().position(|&it| it == vote.validator));
                             if votes.len() < self.tally().addresses {
                                 continue;
                             }

@@ -56,6 +56,22 @@ impl Client {
             }
             Ok(())
         };
+        // One that executes slowly cannot itself prove what it has seen.
+        let follow = async {
+            sleep(patience(within)).await;
+            loop {
+                let next = self.0.verifier.memory().height() + 1;
+                if self.account_from(AccountId(0), next, within).await.is_err() {
+                    sleep(patience(within)).await;
+                }
+            }
+        };
+        let hear_a_quorum = async {
+            tokio::select! {
+                heard = hear_a_quorum => heard,
+                never = follow => never,
+            }
+        };
         match timeout(within, hear_a_quorum).await {
             // Each of their answers has raised it.
             Ok(heard) => heard.map(|()| self.0.verifier.memory().height()),

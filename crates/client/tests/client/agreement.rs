@@ -1,5 +1,7 @@
 //! What has no proof is believed only if f+1 validators say it.
 
+use std::sync::Arc;
+
 use tallyrun_client::{AgreementError, Client, Config};
 use tallyrun_protocol::{
     AccountId, AssetId, CertifiedAccount, Digest, DuePlace, Genesis, Height, Mark, Obligation,
@@ -26,10 +28,18 @@ fn hosts(
     hosts: &[(u16, u64)],
     list: impl Fn(usize, &str) -> Option<Vec<u8>> + Send + Sync + 'static,
 ) -> Config {
+    hosts_on_a_line(hosts, None, list)
+}
+
+fn hosts_on_a_line(
+    hosts: &[(u16, u64)],
+    bytes_per_second: Option<u32>,
+    list: impl Fn(usize, &str) -> Option<Vec<u8>> + Send + Sync + 'static,
+) -> Config {
     let mut chain = Chain::new(&genesis());
     (1..TOP).for_each(|_| chain.append(Vec::new()));
     let hosts = hosts.to_vec();
-    simulated::config(hosts.len(), move |host, path| {
+    simulated::on_a_line(hosts.len(), bytes_per_second, move |host, path| {
         let (seat, height) = hosts[host];
         if path == "/v1/status" {
             let (validator, committed) = (ValidatorId(seat), Height(height));
@@ -137,6 +147,26 @@ async fn a_long_list_is_read_whole_from_one_address_and_from_all_while_its_amoun
         client.page_through_obligations(Default::default(), |_| false, take, AMPLE).await.unwrap();
         assert_eq!(count, 18_500);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_amounts_of_a_long_list_are_the_homes_although_another_answers_first() {
+    let list = |host: usize, path: &str| {
+        let after = path.split_once("&after=").map(|(_, it)| it.parse::<DuePlace>().unwrap());
+        let rest = (after.map_or(0, |place| place.index + 1)..17_500).take(ListedObligation::PAGE);
+        let mut page = Vec::from_iter(rest.map(|it| owed(it, Mark::None)));
+        page.iter_mut().for_each(|it| it.obligation.cash += host as i128);
+        Some(codec::encode(&page))
+    };
+    let slow = hosts_on_a_line(&ALL, Some(10_000_000), list).connector.unwrap();
+    let mut config = hosts(&ALL, list);
+    let quick = config.connector.take().unwrap();
+    config.connector = Some(Arc::new(move |host| if host == 0 { slow(host) } else { quick(host) }));
+    let mut cash = 0;
+    let take = |page: Vec<ListedObligation>| page.iter().for_each(|it| cash += it.obligation.cash);
+    let client = simulated::client(&genesis(), config);
+    client.page_through_obligations(Default::default(), |_| false, take, AMPLE).await.unwrap();
+    assert_eq!(cash, 17_500 * 1_000);
 }
 
 #[tokio::test(start_paused = true)]

@@ -76,3 +76,14 @@ async fn they_do_not_help_a_liar_to_pass_a_notice_off_as_pruned() {
     client.list::<Vec<PartyStatus>>("/v1/parties", MINUTE).await.unwrap();
     assert!(client.notices_since(PartyId(0), |_| true, MINUTE).await.is_err());
 }
+
+#[tokio::test(start_paused = true)]
+async fn one_url_in_every_line_gets_several_connections() {
+    let chain = Chain::new(&genesis());
+    let mut config = simulated::config(4, move |place, _| match place {
+        0 => Answer::Never,
+        _ => Answer::of(&chain.account(AccountId(0))),
+    });
+    config.urls = vec![config.urls[0].clone(); 4];
+    simulated::client(&genesis(), config).account(AccountId(0), MINUTE).await.unwrap();
+}

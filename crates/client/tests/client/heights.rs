@@ -210,6 +210,28 @@ async fn the_present_height_is_not_below_a_block_that_may_have_been_certified() 
     assert_eq!(beside_a_liar.present_height(AMPLE).await, Ok(Height(TOP)));
 }
 
+/// The first two answer from below that height unless they are asked for it, and the fourth is silent.
+#[tokio::test(start_paused = true)]
+async fn one_that_executes_slowly_counts_once_another_has_proven_what_it_has_seen() {
+    let mut chain = Chain::new(&genesis());
+    (1..TOP).for_each(|_| chain.append(Vec::new()));
+    let answer = move |address: usize, path: &str| {
+        let height = asked(path, "min_height").max(TOP - 2);
+        if address == 3 || height > if address == 2 { TOP - 2 } else { TOP } {
+            Answer::Never
+        } else if path == "/v1/status" {
+            let proposed = Height(if address == 2 { TOP } else { TOP - 2 });
+            let validator = ValidatorId(address as u16);
+            Answer::of(&Status { proposed, validator, ..status_of(&chain) })
+        } else {
+            let proof = chain.blocks[height as usize - 1].proof.clone();
+            Answer::of(&CertifiedAccount { proof, ..chain.account(AccountId(0)) })
+        }
+    };
+    let client = simulated::client(&genesis(), simulated::config(4, answer));
+    assert_eq!(client.present_height(AMPLE).await, Ok(Height(TOP)));
+}
+
 #[tokio::test(start_paused = true)]
 async fn the_present_height_counts_no_host_twice() {
     // The first is cut off, and so is the host at the next two addresses, which names its own seat at
