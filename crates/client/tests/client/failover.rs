@@ -40,13 +40,15 @@ async fn a_silent_home_brings_a_roll_call() {
     const VALIDATORS: usize = 200;
     let mut stage = Stage::with_home(Act::Honest).await;
     let (dials, mut dialled) = mpsc::unbounded_channel();
-    stage.config.urls = (0..VALIDATORS).map(|nth| format!("http://silent-{nth}")).collect();
+    stage.config.urls = (0..VALIDATORS).map(|nth| format!("http://validator-{nth}.test")).collect();
     stage.config.connector = Some(Arc::new(move |validator| {
         let (socket, never_read) = duplex(1 << 16);
         dials.send((validator, never_read)).ok();
         Box::pin(async { Ok(Box::new(socket) as Box<dyn Socket>) })
     }));
-    let (client, mut far_ends) = (stage.client(), BTreeMap::new());
+    // Any other would dial them all to ask for the epochs.
+    let client = crate::simulated::confirmed_client(&stage.genesis, stage.config.clone()).await;
+    let mut far_ends = BTreeMap::new();
     let all_are_called = async {
         while far_ends.len() < VALIDATORS {
             far_ends.extend(dialled.recv().await);

@@ -63,7 +63,7 @@ pub(crate) struct Stage {
     pub config: Config,
     /// Every exchange of every client that failed.
     pub failures: Arc<Mutex<Vec<(usize, Failure)>>>,
-    genesis: Genesis,
+    pub genesis: Genesis,
 }
 
 type Actor = State<(Arc<Mutex<Script>>, usize)>;

@@ -3,10 +3,7 @@
 //! A statement of expiry needs every result of the envelope's window, and a proof needs a quorum of statements.
 //! Retention spares those results, so peers have them even if they have pruned the blocks.
 
-use std::{
-    ops::RangeInclusive,
-    time::{Duration, Instant},
-};
+use std::ops::RangeInclusive;
 
 use anyhow::Result;
 use tallyrun_protocol::{BlockResults, Checkpoint, Height, Timestamp, ValidatorId};
@@ -20,31 +17,25 @@ use crate::{frames::backfill::Wanted, sync::replies::Stopped};
 
 /// The results of about so much work are written together. They take a fraction of its bytes.
 const WRITE_WORK: u64 = 64 << 20;
-/// Or those that have come in this long, since a liar that alone holds them may give a height at a time.
-const WRITE_AFTER: Duration = Duration::from_secs(10);
 
 impl Filler {
-    /// It goes as far down as the checkpoints are held. Returns whether it has left some for lack of time.
-    pub(super) fn fetch_recent_results(&self) -> Result<bool> {
-        let Some(last) = self.certification.last_executed() else { return Ok(false) };
+    /// It goes as far down as the checkpoints are held.
+    pub(super) fn fetch_recent_results(&self) -> Result<()> {
+        let Some(last) = self.certification.last_executed() else { return Ok(()) };
         let since = self.history.recent_since(last.height, last.time, self.min_results_ms);
-        let (mut peers, mut has_left_some) = (self.current_peers(), false);
+        let mut peers = self.current_peers();
         let gaps = self.history.with_results().gaps().into_iter();
         for gap in gaps.filter(|gap| *gap.end() < last.height) {
             // A log of results grows upwards, though each page comes from the top down.
             let checkpoints = self.checkpoints_since(gap, since);
             for some in checkpoints.chunk_by(|a, b| a.work / WRITE_WORK == b.work / WRITE_WORK) {
                 if self.disk.free_bytes()? < self.min_free_bytes || !self.fits(&some[0]) {
-                    return Ok(false);
+                    return Ok(());
                 }
-                let deadline = Instant::now() + WRITE_AFTER;
-                let results = self.results_of(some, &mut peers, deadline)?;
-                let is_partial = (1..some.len()).contains(&results.len());
-                has_left_some |= is_partial && Instant::now() >= deadline;
-                self.disk.fill_results(&results)?;
+                self.disk.fill_results(&self.results_of(some, &mut peers)?)?;
             }
         }
-        Ok(has_left_some)
+        Ok(())
     }
 
     /// Those of the gap whose results a search from `since` on needs, the lowest first.
@@ -61,12 +52,11 @@ impl Filler {
         needed
     }
 
-    /// For as many of the last of these as peers give in time. One that lies or is slow is taken off the list.
+    /// For as many of the last of these as any peer gives. One that lies or is slow is taken off the list.
     fn results_of(
         &self,
         checkpoints: &[Checkpoint],
         peers: &mut Vec<ValidatorId>,
-        deadline: Instant,
     ) -> Result<Vec<(Checkpoint, BlockResults)>, Stopped> {
         let (ask, bottom) = (|peer, request| self.ask(peer, request), checkpoints[0].height);
         let among = |peers: &[ValidatorId]| {
@@ -74,9 +64,7 @@ impl Filler {
                 .wanting(Wanted::Results)
         };
         let (mut fetcher, mut fetched, mut asked_all_at) = (among(peers), Vec::new(), 0);
-        while let Some(top) = checkpoints.iter().rev().nth(fetched.len())
-            && (fetched.is_empty() || Instant::now() < deadline)
-        {
+        while let Some(top) = checkpoints.iter().rev().nth(fetched.len()) {
             if !fetcher.has_sources() {
                 // A peer that lacked a later height, for a gap of its own, may hold this one.
                 if std::mem::replace(&mut asked_all_at, fetched.len()) == fetched.len() {
