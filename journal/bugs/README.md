@@ -617,3 +617,4 @@ The letters of these ids name the part that was being tested.
 | [CL61](cl61-one-balancer-in-all-lines.md) | One balancer's URL in every line no longer failed over | fixed |
 | [CL62](cl62-slow-executor-never-counts.md) | A validator that executes slowly never counted for the present height | fixed |
 | [CL63](cl63-slow-refusal-of-a-pin.md) | A forked worker repeated a PIN whose refusal came after its time limit | fixed |
+| [LI24](li24-dripped-recent-results.md) | A liar that alone holds recent results can keep the filling of gaps to itself | **open** |

@@ -18,12 +18,9 @@ and no lower gap was tried. The drip kept it so.
 | Go by how much a turn has brought | A liar can stay just above any limit, and an honest peer may be below it |
 | Count the peers that are still being asked | Those that lack the heights are asked again after 30 s, which a liar can time for the end of each turn |
 
-The same mistake was in the fetching of recent results, which had no limit at all: a liar that alone held them could keep the thread for 30 s a height. Now what has come is written after 10 s, and the thread does a round before it goes on.
+The fetching of recent results has a mistake of the same kind, which is [LI24](li24-dripped-recent-results.md).
 
-**Tests.** `a_liar_that_drips_a_gap_keeps_back_neither_proofs_nor_recent_results` and `a_liar_that_drips_recent_results_does_not_keep_the_thread_to_itself`.
+**Test.** `a_liar_that_drips_a_gap_keeps_back_neither_proofs_nor_recent_results`.
 In the tester's script the validator now answers after 20 s, with a retention budget and without.
 
 **Cost.** Where f peers or fewer supply a gap, its recent results are fetched and stored twice, and lower gaps share the time with it. The effect on speed has not been measured.
-
-**What is left.** Results that are written below all earlier ones begin a log under `recomputed/`, which keeps files open. Later gaps use those logs again, and only the heights of the last `history.min_results_ms` are asked for.
-By reading, a liar that alone holds them can still cause one log in each round for that long. Nobody has shown that on running validators, and there is no limit on these logs.

@@ -12,7 +12,7 @@ impl Client {
     /// A certified height that is no lower than any which was certified before the call. A validator
     /// may be cut off or lie, so this takes a quorum, or else all of the client's addresses. Unless those are
     /// [by seat](crate::Config::by_seat), it also takes all but f of them. With the addresses of a quorum,
-    /// it fails while the chain stands still.
+    /// it fails while the chain stands still at a block that may have been certified.
     pub async fn present_height(&self, within: Duration) -> Result<Height, ReadError> {
         let last_failure = Mutex::new(None);
         let ask = async |validator| {
