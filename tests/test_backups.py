@@ -50,7 +50,7 @@ def status(desk, validator):
     return desk.network.get(validator, "/v1/status")
 
 
-def test_a_copy_from_which_its_validator_would_not_serve_is_refused(desk):
+def test_a_copy_is_refused_for_another_owner_but_not_for_a_second_chain(desk):
     back_up(desk, 0)
     own, other = (desk.network.folder / f"validator-{it}/copy" for it in range(2))
     shutil.copytree(own, other)
@@ -62,8 +62,9 @@ def test_a_copy_from_which_its_validator_would_not_serve_is_refused(desk):
     (own / "FORMAT").write_text(sound)
     assert not objection(desk, 0)
 
+    # The runbook copies only what passes, and such a folder may hold the only record of payments.
     (own / f"FORKED-rival-0-1-{'0' * 64}").touch()
-    assert "keep the folder" in objection(desk, 0)
+    assert not objection(desk, 0)
 
 
 def test_copies_from_before_an_epochs_end_are_refused_and_all_go_on_from_later_ones(desk):

@@ -509,6 +509,9 @@ The letters of these ids name the part that was being tested.
 | [OP30](op30-restart-in-a-glitch.md) | A restart during a glitch of the clocks brought OP22 back | fixed |
 | [OP31](op31-first-row-decides-the-offset.md) | The runbook's `AHEAD=` believed whichever validator was listed first | fixed |
 | [OP32](op32-audit-passes-a-foreign-backup.md) | `audit --backup` passed a folder that the validator refuses | fixed |
+| [OP33](op33-going-back-in-a-glitch.md) | Going back to 0.4.0 while an offset waited made block time follow a false jump | fixed |
+| [OP34](op34-no-way-on-without-a-median.md) | The clock's runbook had no way on when too few figures came | fixed |
+| [OP35](op35-forked-folder-never-copied.md) | The runbook never backed up a folder that had seen a second chain | fixed |
 | [PR1](pr1-lost-checkpoint.md) | one skipped checkpoint made an epoch's earlier results unprovable | fixed |
 | [RE1](re1-latest.md) | After a restart, `/v1/latest` lacks the latest transactions | fixed |
 | [RE2](re2-read-in-a-stall.md) | With `execute_on = "commit"`, reads can fail during a stall | fixed |

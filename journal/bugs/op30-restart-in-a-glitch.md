@@ -8,8 +8,8 @@ State: fixed
 
 **Cause.** [OP22](op22-offset-in-a-glitch.md)'s fix kept the change only in memory, so after a restart it counted as a jump.
 
-**Fix.** While a change waits, `CLOCK` has a third word: the governors' offset that the kept time includes. It is not the change itself, which would count twice if a start went through the epoch's end again.
+**Fix.** While a change waits, the file `CLOCK-FOLLOWED` holds the governors' offset that the kept time includes. It is not the change itself, which would count twice if a start went through the epoch's end again.
 
-**Cost.** Release 0.4.0 reads the usual file as before. It ignores one with a third word, and then starts as after a boot. A kill between storing the new epoch and writing `CLOCK` still forgets the change.
+**Cost.** A kill between storing the new epoch and writing that file, or between the writes of `CLOCK` and of that file, still forgets the change. So does going back to 0.4.0, or a disk too full for a new file. The first fix put the figure into `CLOCK` itself, which caused [OP33](op33-going-back-in-a-glitch.md).
 
-**Test.** `an_offset_that_changes_during_a_glitch_is_followed_after_restarts_too`, `a_change_of_the_governors_offset_alone_is_written` and `the_usual_file_is_that_of_earlier_releases`.
+**Test.** `an_offset_that_changes_during_a_glitch_is_followed_after_restarts_too` and `a_change_of_the_governors_offset_alone_is_written`.

@@ -8,6 +8,6 @@ State: fixed
 
 **Cause.** The command took the first row of `status`. It took no row, or a failure of `epoch`, for 0.
 
-**Fix.** It takes the median of at least a quorum of validators, which f wrong clocks cannot move outside the others' figures. With fewer, or if `epoch` fails, it says so and leaves `AHEAD` empty.
+**Fix.** It takes the median of at least a quorum of validators, which f wrong clocks cannot move outside the others' figures. With fewer, or if `epoch` fails, it says so and leaves `AHEAD` empty. [OP34](op34-no-way-on-without-a-median.md) added what to do then.
 
 **Test.** `test_one_wrong_clock_does_not_decide_how_far_block_time_is_ahead`.

@@ -8,8 +8,8 @@ State: fixed
 
 **Cause.** The check read `FORMAT` only as far as the network's line, and never looked for the note.
 
-**Fix.** It finds the seat of the config's key, and checks `FORMAT` as a start does. It refuses a folder with the note, and says to keep it.
+**Fix.** It finds the seat of the config's key, and checks `FORMAT` as a start does. It also refused a folder with the note, but that was undone: see [OP35](op35-forked-folder-never-copied.md).
 
-**Cost.** `audit --backup` must be able to read the key.
+**Cost.** `audit --backup` must be able to read the key, as the page on backups says.
 
-**Test.** `test_a_copy_from_which_its_validator_would_not_serve_is_refused`.
+**Test.** `test_a_copy_is_refused_for_another_owner_but_not_for_a_second_chain`.

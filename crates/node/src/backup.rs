@@ -5,13 +5,12 @@
 
 use std::{collections::HashMap, iter::successors, path::Path};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use tallyrun_consensus::Recovered;
 use tallyrun_protocol::{Block, Committee, Epochs, Height, Qc, validity::genesis_block};
 use tallyrun_store::{Error, Reader};
 
 use crate::{
-    certification::fork::Fork,
     setup::{
         config::Config,
         genesis_file,
@@ -35,12 +34,6 @@ pub fn check_backup(config: &Config, folder: &Path) -> Result<Height> {
         format!("the key {key} has no seat in any epoch that it or {folder} can prove")
     })?;
     Reader::check_owner(folder, genesis.network(), seat)?;
-    if let Some(fork) = Fork::noted_in(folder)? {
-        bail!(
-            "a validator would answer nobody from {}: {fork}; keep the folder, and tell all operators",
-            folder.display()
-        );
-    }
 
     let history = Reader::inspect(folder, genesis.network())?;
     let executed = *history.executed_heights().end();

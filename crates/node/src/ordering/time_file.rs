@@ -7,13 +7,17 @@ use std::{
     fs, io,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
+    str::FromStr,
     time::Duration,
 };
 
 use tallyrun_consensus::KeptTime;
 use tallyrun_protocol::Digest;
 
+/// Release 0.4.0 reads it too, and ignores one that differs by a byte from what it would write.
 const NAME: &str = "CLOCK";
+/// There only while a change of the governors' offset waits. It holds the offset that the kept time includes.
+const FOLLOWED: &str = "CLOCK-FOLLOWED";
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 /// The file is written again when the offset has moved by more than this.
 const SLACK_MS: u64 = 100;
@@ -33,23 +37,22 @@ impl TimeFile {
     }
 
     pub(crate) fn read(&self) -> Option<KeptTime> {
-        let text = fs::read_to_string(&self.path).ok()?;
-        let mut words = text.split_whitespace();
-        let offset: i64 = words.next()?.parse().ok()?;
-        let followed_ms = words.nth(1).and_then(|word| word.parse().ok());
-        let time = KeptTime { offset_ms: offset.checked_add(self.started_ms)?, followed_ms };
-        (text == self.line(offset, followed_ms)?).then_some(time)
+        let offset = read_number(&self.path, |offset| self.line(offset))?;
+        let followed_ms =
+            read_number(&self.path.with_file_name(FOLLOWED), |ms| self.followed_line(offset, ms));
+        Some(KeptTime { offset_ms: offset.checked_add(self.started_ms)?, followed_ms })
     }
 
-    /// The digest fails if the file is damaged, or of another boot. Without a third word it is as release 0.4.0 has it.
-    fn line(&self, offset: i64, followed_ms: Option<u64>) -> Option<String> {
-        let boot = self.boot.as_ref()?;
-        Some(match followed_ms {
-            None => format!("{offset:20} {}\n", Digest::of("clock", &(boot, offset))),
-            Some(ms) => {
-                format!("{offset:20} {} {ms:20}\n", Digest::of("clock", &(boot, offset, ms)))
-            }
-        })
+    /// The digest fails if the file is damaged, or of another boot.
+    fn line(&self, offset: i64) -> Option<String> {
+        let digest = Digest::of("clock", &(self.boot.as_ref()?, offset));
+        Some(format!("{offset:20} {digest}\n"))
+    }
+
+    /// This digest also fails once the first file has another offset.
+    fn followed_line(&self, offset: i64, ms: u64) -> Option<String> {
+        let digest = Digest::of("clock", &(self.boot.as_ref()?, offset, ms));
+        Some(format!("{ms:20} {digest}\n"))
     }
 
     pub(crate) fn keep(&mut self, time: KeptTime) {
@@ -63,13 +66,31 @@ impl TimeFile {
         }
     }
 
-    /// In place, so that a full disk does not matter. A kill leaves it whole, unless it is just losing its third word.
+    /// The time comes first, so that no failure of the second file can lose it.
     fn write(&self, time: KeptTime) -> io::Result<()> {
         let offset = time.offset_ms.saturating_sub(self.started_ms);
-        let Some(line) = self.line(offset, time.followed_ms) else { return Ok(()) };
-        let file = fs::File::options().write(true).create(true).truncate(false).open(&self.path)?;
-        file.write_all_at(line.as_bytes(), 0).and_then(|()| file.set_len(line.len() as u64))
+        let Some(line) = self.line(offset) else { return Ok(()) };
+        overwrite(&self.path, &line)?;
+        let path = self.path.with_file_name(FOLLOWED);
+        match time.followed_ms.and_then(|ms| self.followed_line(offset, ms)) {
+            Some(line) => overwrite(&path, &line),
+            None if path.exists() => fs::remove_file(path),
+            None => Ok(()),
+        }
     }
+}
+
+/// The file's first word, if the whole file is the `line` for it.
+fn read_number<T: FromStr + Copy>(path: &Path, line: impl Fn(T) -> Option<String>) -> Option<T> {
+    let text = fs::read_to_string(path).ok()?;
+    let number = text.split_whitespace().next()?.parse().ok()?;
+    (text == line(number)?).then_some(number)
+}
+
+/// In place and at one length, so that a kill leaves it whole, and a full disk does not matter.
+fn overwrite(path: &Path, line: &str) -> io::Result<()> {
+    let file = fs::File::options().write(true).create(true).truncate(false).open(path)?;
+    file.write_all_at(line.as_bytes(), 0).and_then(|()| file.set_len(line.len() as u64))
 }
 
 #[cfg(all(test, target_os = "linux"))]
@@ -90,15 +111,25 @@ mod tests {
     }
 
     #[test]
-    fn the_usual_file_is_that_of_earlier_releases() {
+    fn the_file_is_that_of_earlier_releases_whether_or_not_an_offset_waits() {
         let data = tempfile::tempdir().unwrap();
         let mut file = TimeFile::new(data.path(), Duration::ZERO);
-        let usual = KeptTime { followed_ms: None, ..kept(7) };
-        file.keep(kept(7));
-        file.keep(usual);
         let digest = Digest::of("clock", &(file.boot.as_ref().unwrap(), 7_i64));
-        assert_eq!(fs::read_to_string(&file.path).unwrap(), format!("{:20} {digest}\n", 7));
-        assert_eq!(file.read(), Some(usual));
+        for time in [kept(7), KeptTime { followed_ms: None, ..kept(7) }] {
+            file.keep(time);
+            assert_eq!(fs::read_to_string(&file.path).unwrap(), format!("{:20} {digest}\n", 7));
+            assert_eq!(file.read(), Some(time));
+        }
+    }
+
+    #[test]
+    fn a_waiting_offset_does_not_count_for_a_time_that_an_earlier_release_wrote_since() {
+        let data = tempfile::tempdir().unwrap();
+        let mut file = TimeFile::new(data.path(), Duration::ZERO);
+        file.keep(kept(7));
+        let digest = Digest::of("clock", &(file.boot.as_ref().unwrap(), 200_007_i64));
+        fs::write(&file.path, format!("{:20} {digest}\n", 200_007)).unwrap();
+        assert_eq!(file.read(), Some(KeptTime { offset_ms: 200_007, followed_ms: None }));
     }
 
     #[test]
