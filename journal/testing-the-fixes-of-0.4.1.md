@@ -33,12 +33,24 @@ This page has how far each got, what the fixes cost, and the leads that nobody h
 | The rule for lost journals | FI81 to FI94, CN32 | 1,449 trades that matched once, through 558 kills and 130 lost or old journals |
 | The last fixes of the settler, the export and Java | Regressions for which the fixes of LE20, LE21, LE30, LE31, EX38, EX51 and CL50 were undone, and EX52 | Twelve stops with a recovery key, and five migrations beside readers |
 | The last fixes of the validator | A dropped payment and a false `FORKED`, for which [RE15's fix](bugs/re15-restart-in-a-long-stall.md) and [a part of CO20's](bugs/co20-runbook-discards-the-chosen-chain.md) were undone | 175 faults under load, and 14 runs of the runbook with `choose-chain` |
+| The clients' record, a fourth time | RE25, CL59, OP25 | 14 runs with about 240 faults. 14,125 verdicts and 9,627 reads agreed with the chain, and none of 835,000 statements of expiry was false |
+| Lying validators, a fourth time | LI21 to LI24 | 276 faults and 206 changes of epoch beside a liar, in which no receipt moved |
+| Storage, backups and upgrades, with the fixes of OP20 to OP22, ST40, ST42 and ST50 | OP26, OP30 to OP32 | 410 steps between releases under load, 2,517 damaged backups, and 38 losses of disks |
+| The clients, with their untried fixes | OP24 to OP26, CL53 to CL58, LE36, CN33, FI110 | 288,000 rows and 1,585 killed commands. `chaos.py` passed three times, and CL1 five |
+| Those fixes of the client | CL60 to CL63 | The argument of LI21, and the rule for few addresses in `Panel::tally` |
+| The fixes of FI85, FI89, FI90 and FI95 to FI97 | FI111 to FI114, for which FI89's was undone | 25 runs under pruning, and 48 random days with a note |
+| The fixes of RE20 to RE22, RE24 and EX52 | Regressions for which those of RE21 and EX52 were undone | |
+| The fixes of LI22 to LI24 | A regression for which that of LI24 was undone | |
+| The fixes of OP30 to OP32 | OP33 to OP35 | 191 rounds of glitches and restarts, and 174 kills at an epoch's end |
 
 The readers judged some changed tests to be weaker. Two tests of clocks wait longer for a true correction, as the new rule does.
 EX50's test allows deadlocks among readers, which its script did not. FI70's no longer checks delivery, and FI73's lacks the case with a `CmonId`.
 The outside check does not record a refusal after which a member calls again, and `healing_ms` leaves out faults across machines.
 
-Nobody else has yet tried the fixes of OP22, FI81 to FI92, CN32, CL12 to CL15, FI40 and CN12, or those of CO21, CL30, CL32 to CL36, FI56 and CN30. Nearly each tester of fixes found a bug that one had brought.
+Readers also found the tests of CO20, of certificates, of a request after a withdrawn stop and of the roll call weaker than before. Each has been made as strict again.
+The `eraser` scenario's envelopes now live 100 s in place of 30, as one reader advised and another checked: its liar cuts honest links for as long as a payment waits. In ten runs the longest wait was 12 to 22 s, and in one of CI's 27.
+
+Nobody else has yet tried the fixes of CL60 to CL63, FI111 to FI114, OP33 to OP35, FI40 and CN12. Those of ST41, CL12, CL32 and CN33 were only read. Nearly each tester of fixes found a bug that one had brought.
 
 ## What the fixes cost
 
@@ -65,7 +77,7 @@ All come from reading, or were seen once.
 | | A source of time that climbs 30 s every 3 s is followed |
 | | Liars can name an honest validator's address, and use up its handshakes |
 | | Parked proposals in a leader's name cost 5 views in 110 kills, against none without them |
-| | `small_budget --churn` gave seven answers without a proof. They come [as an epoch ends](outside-check.md#the-check-without-excuses) |
+| | Mended: `small_budget --churn` gave seven answers without a proof, which is [RE24](bugs/re24-unknown-between-epochs.md) |
 | | Tried: a replayed QC of a chain that was given up does stop the chosen one, which is [CO30](bugs/co30-replayed-qc-of-a-given-up-chain.md). Release 0.4.0 ignores a `FORKED` note |
 | | A liar may confirm a clock that has booted slow, and then fall silent |
 | | Read, and left: on a full disk a slow clock makes an original folder count as a copy (`Judge::fetching`). Only that note takes no room. It errs towards doubt, and goes once the validator has joined and has room |
@@ -74,12 +86,21 @@ All come from reading, or were seen once.
 | | Mended: a restart could delete a spare snapshot ([ST41](bugs/st41-restart-deletes-a-spare.md)), and computing results again never fell back from a damaged one ([ST42](bugs/st42-no-fallback-from-a-damaged-snapshot.md)) |
 | Clients | `NO_PROXY=host:port` was not matched: [CL52](bugs/cl52-no-proxy-with-a-port.md). After `set-clock`, a client that signs before its first read gets `Expired` |
 | | A liar could feed `Client::fails` endless pages: [CL51](bugs/cl51-endless-fails.md) |
-| | A liar's empty page counts towards the furthest honest one, so f+1 may be slow to agree on a long and busy list (`tally.rs`) |
-| | A follower checks an envelope's id but not its signatures, so a liar may hand it spoilt ones (`page.rs`) |
-| | `sign` does not check a draft's stop for other trades in the net |
+| | Tried: a liar's empty page did not slow the agreement on a long and busy list, among 4, 10 or 16 validators |
+| | Tried: a liar can hand a follower spoilt signatures, as `wire.md` says. No harm showed |
+| | Mended: `sign` did not check a draft's stop for other trades in the net, which is [LE36](bugs/le36-sign-stops-a-whole-net.md) |
+| | `iso advices` takes one validator's count of notices when it looks for parts before an export's snapshot |
+| | The present height may count a quorum of the old committee, if the client knows only an epoch's closing checkpoint |
+| | `notices --follow` of a pruned notice may wait in silence while one validator is down |
+| | Proofs of expiry took 5 to 6.6 s after some healings |
+| | Before `ANALYZE`, `entitlements` took 45 s for 20,000 nets |
+| | A `pin=` after some separators, such as `/` or a tab, is shown in an error. `NO_PROXY` matches a range only without a port |
+| Folders | `abandoned.rs` pools the trade dates of all dropped files, and so may wrongly advise against sending one anew |
+| Storage | On a full disk, a damaged end of `results/` may stop the start, since its copy needs room |
+| | A liar that alone holds recent results may cause a new log under `recomputed/` in each round |
 | Links | On a narrow line with loss that comes and goes, a third fewer blocks were certified after the fixes of RC2 and RC5, in two runs on a busy machine |
 | Snapshots | A liar that offers in alternate rounds may keep resetting the patience with a lone, slow source |
-| Operators | The runbook's `AHEAD=` takes the first row of `status`, and was once 2,975 s too small beside a validator that had just been wiped |
+| Operators | Mended: the runbook's `AHEAD=` took the first row of `status`, which is OP31 |
 | | On Kubernetes a lost volume takes `balances.csv` with it, and the pod `tallyrun-files` does not mount the volume of proofs |
 | Settler | On a full core it once stood still for 7 s, and left 23 funded trades. That seed was clean twice on four cores |
 | Lab | On real processes, `withholder` and `concealer` still serve history |
