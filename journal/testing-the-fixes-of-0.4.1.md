@@ -39,8 +39,8 @@ This page has how far each got, what the fixes cost, and the leads that nobody h
 | The clients, with their untried fixes | OP24 to OP26, CL53 to CL58, LE36, CN33, FI110 | 288,000 rows and 1,585 killed commands. `chaos.py` passed three times, and CL1 five |
 | Those fixes of the client | CL60 to CL63 | The argument of LI21, and the rule for few addresses in `Panel::tally` |
 | The fixes of FI85, FI89, FI90 and FI95 to FI97 | FI111 to FI114, for which FI89's was undone | 25 runs under pruning, and 48 random days with a note |
-| The fixes of RE20 to RE22, RE24 and EX52 | Regressions for which those of RE21 and EX52 were undone | |
-| The fixes of LI22 to LI24 | A regression for which that of LI24 was undone | |
+| The fixes of RE20 to RE22, RE24 and EX52 | Regressions for which those of RE21 and EX52 were undone | 33 pauses, cuts and stalls without a false health, and four changes of epoch without an `unknown` |
+| The fixes of LI22 to LI24 | LI25, and a regression for which that of LI24 was undone | About 30 runs without a crash, also on narrow uplinks |
 | The fixes of OP30 to OP32 | OP33 to OP35 | 191 rounds of glitches and restarts, and 174 kills at an epoch's end |
 
 The readers judged some changed tests to be weaker. Two tests of clocks wait longer for a true correction, as the new rule does.
@@ -79,6 +79,7 @@ All come from reading, or were seen once.
 | | Parked proposals in a leader's name cost 5 views in 110 kills, against none without them |
 | | Mended: `small_budget --churn` gave seven answers without a proof, which is [RE24](bugs/re24-unknown-between-epochs.md) |
 | | Tried: a replayed QC of a chain that was given up does stop the chosen one, which is [CO30](bugs/co30-replayed-qc-of-a-given-up-chain.md). Release 0.4.0 ignores a `FORKED` note |
+| | A validator that has been expelled holds a question about an expired envelope for its whole timeout |
 | | A liar may confirm a clock that has booted slow, and then fall silent |
 | | Read, and left: on a full disk a slow clock makes an original folder count as a copy (`Judge::fetching`). Only that note takes no room. It errs towards doubt, and goes once the validator has joined and has room |
 | | Mended: `audit --backup` did not read the snapshots, which is [ST40](bugs/st40-backup-without-a-state.md) |
@@ -98,6 +99,7 @@ All come from reading, or were seen once.
 | Folders | `abandoned.rs` pools the trade dates of all dropped files, and so may wrongly advise against sending one anew |
 | Storage | On a full disk, a damaged end of `results/` may stop the start, since its copy needs room |
 | | A liar that alone holds recent results may cause a new log under `recomputed/` in each round |
+| | The 2 s that a page of 900 checkpoints may take (`links.rs`) may starve linking on a line of 150 kB/s |
 | Links | On a narrow line with loss that comes and goes, a third fewer blocks were certified after the fixes of RC2 and RC5, in two runs on a busy machine |
 | Snapshots | A liar that offers in alternate rounds may keep resetting the patience with a lone, slow source |
 | Operators | Mended: the runbook's `AHEAD=` took the first row of `status`, which is OP31 |

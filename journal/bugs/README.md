@@ -621,3 +621,4 @@ The letters of these ids name the part that was being tested.
 | [CL62](cl62-slow-executor-never-counts.md) | A validator that executes slowly never counted for the present height | fixed |
 | [CL63](cl63-slow-refusal-of-a-pin.md) | A forked worker repeated a PIN whose refusal came after its time limit | fixed |
 | [LI24](li24-dripped-recent-results.md) | A liar that alone holds recent results can keep the filling of gaps to itself | **open** |
+| [LI25](li25-sole-holder-with-many-holes.md) | History with over 16 holes, which only one peer holds, is filled in by the hour | **open** |
