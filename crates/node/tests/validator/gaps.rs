@@ -12,7 +12,7 @@ use tallyrun_consensus::Message;
 use tallyrun_node::{Hooks, audit, config::History};
 use tallyrun_protocol::{
     Block, Certified, CertifiedBlock, Envelope, Height,
-    api::{Code, Fate},
+    api::{Code, Fate, Problem},
 };
 
 use crate::{
@@ -147,6 +147,13 @@ async fn a_gap_that_nobody_can_fill_leaves_both_its_sides_served() {
     };
     assert!(read_chain(&network, 3, before.height()).await.contains(&envelope));
     assert_eq!(page(skipped).await, Err(Code::Pruned));
+    let request = format!("GET /v1/blocks?height={skipped} HTTP/1.0");
+    let is_final = async || {
+        let refusal: Problem =
+            serde_json::from_str(&network.exchange(3, &request, &[]).await.1).ok()?;
+        (refusal.code == Code::Pruned && refusal.retry_after_ms.is_none()).then_some(())
+    };
+    eventually(is_final).await;
     assert_eq!(page(after).await.unwrap()[0].height(), after);
     assert_eq!(network.settle(3, &envelope).await.result, before.result);
     let (id, expiry) = (never_sent.id(), never_sent.content().expiry);
