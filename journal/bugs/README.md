@@ -617,7 +617,7 @@ The letters of these ids name the part that was being tested.
 | [RE25](re25-locked-out-after-an-outage.md) | After an outage, a client that paid steadily never got through again | fixed |
 | [CL59](cl59-follower-goes-back.md) | Python's follower went back to its last transaction, and died if that was pruned | fixed |
 | [CL60](cl60-amounts-from-another.md) | From the 17th page on, another validator than the home gave the amounts | fixed |
-| [CL61](cl61-one-balancer-in-all-lines.md) | One balancer's URL in every line no longer failed over | fixed |
+| [CL61](cl61-one-balancer-in-all-lines.md) | One balancer's URL in every line no longer failed over | **open, in part** |
 | [CL62](cl62-slow-executor-never-counts.md) | A validator that executes slowly never counted for the present height | fixed |
 | [CL63](cl63-slow-refusal-of-a-pin.md) | A forked worker repeated a PIN whose refusal came after its time limit | fixed |
 | [LI24](li24-dripped-recent-results.md) | A liar that alone holds recent results can keep the filling of gaps to itself | **open** |

@@ -8,6 +8,6 @@ State: fixed
 
 **Cause.** The worker began anew after any failure, and so never heard the refusal.
 
-**Fix.** A worker whose first login has timed out does not try again, and needs a new signer.
+**Fix.** A worker whose first login has timed out does not try again, and needs a new signer. That is so even if the time ran out before the PIN was sent, which it cannot tell.
 
 **Test.** `test_a_worker_does_not_repeat_a_login_whose_answer_it_has_missed`. It fails without the fix.

@@ -13,3 +13,5 @@ State: fixed
 **Cost.** A kill between storing the new epoch and writing that file, or between the writes of `CLOCK` and of that file, still forgets the change. So does going back to 0.4.0, or a disk too full for a new file. The first fix put the figure into `CLOCK` itself, which caused [OP33](op33-going-back-in-a-glitch.md).
 
 **Test.** `an_offset_that_changes_during_a_glitch_is_followed_after_restarts_too` and `a_change_of_the_governors_offset_alone_is_written`.
+
+Release 0.4.0 keeps no such offset either. An upgrade from it during a glitch, after `set-clock`, held payments up for 165 s.

@@ -374,11 +374,13 @@ impl<'a> Panel<'a> {
         self.seats[validator].get_or_try_init(ask).await.copied()
     }
 
-    /// So a silent validator or a liar delays only one page.
+    /// So a silent validator or a liar delays only one page. Where the home's word is wanted, it stays first while
+    /// it answers, although its page of a busy list may differ.
     fn prefer<K: PartialEq, T: PartialEq>(&self, votes: &[Vote<K, T>], agreed: &Page<K, T>) {
         self.order.lock().sort_by_cached_key(|&validator| {
             let vote = votes.iter().find(|vote| vote.validator == validator);
-            (vote.is_none(), vote.is_some_and(|vote| vote.page != *agreed))
+            let stays = self.may_be_small && validator == self.rank[0];
+            (vote.is_none(), vote.is_some_and(|vote| vote.page != *agreed && !stays))
         });
     }
 }

@@ -153,7 +153,9 @@ async fn a_long_list_is_read_whole_from_one_address_and_from_all_while_its_amoun
 async fn the_amounts_of_a_long_list_are_the_homes_although_another_answers_first() {
     let list = |host: usize, path: &str| {
         let after = path.split_once("&after=").map(|(_, it)| it.parse::<DuePlace>().unwrap());
-        let rest = (after.map_or(0, |place| place.index + 1)..17_500).take(ListedObligation::PAGE);
+        let rest = after.map_or(0, |place| place.index + 1)..19_500;
+        // The home has not seen one of them yet.
+        let rest = rest.filter(|&it| host != 0 || it != 16_500).take(ListedObligation::PAGE);
         let mut page = Vec::from_iter(rest.map(|it| owed(it, Mark::None)));
         page.iter_mut().for_each(|it| it.obligation.cash += host as i128);
         Some(codec::encode(&page))
@@ -162,11 +164,13 @@ async fn the_amounts_of_a_long_list_are_the_homes_although_another_answers_first
     let mut config = hosts(&ALL, list);
     let quick = config.connector.take().unwrap();
     config.connector = Some(Arc::new(move |host| if host == 0 { slow(host) } else { quick(host) }));
-    let mut cash = 0;
-    let take = |page: Vec<ListedObligation>| page.iter().for_each(|it| cash += it.obligation.cash);
+    let mut all = Vec::new();
+    let take = |page| all.extend(page);
     let client = simulated::client(&genesis(), config);
     client.page_through_obligations(Default::default(), |_| false, take, AMPLE).await.unwrap();
-    assert_eq!(cash, 17_500 * 1_000);
+    all.retain(|it: &ListedObligation| it.place.index != 16_500);
+    assert_eq!(all.len(), 19_499);
+    assert_eq!(all.iter().filter(|it| it.obligation.cash != 1_000).count(), 0);
 }
 
 #[tokio::test(start_paused = true)]

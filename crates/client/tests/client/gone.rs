@@ -87,3 +87,17 @@ async fn one_url_in_every_line_gets_several_connections() {
     config.urls = vec![config.urls[0].clone(); 4];
     simulated::client(&genesis(), config).account(AccountId(0), MINUTE).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue CL61")]
+async fn so_do_two_urls_that_share_the_lines() {
+    let chain = Chain::new(&genesis());
+    let mut config = simulated::config(4, move |place, _| match place {
+        0 | 1 => Answer::Never,
+        _ => Answer::of(&chain.account(AccountId(0))),
+    });
+    config.urls.truncate(2);
+    config.urls.extend_from_within(..);
+    let client = simulated::client(&genesis(), config);
+    client.account(AccountId(0), MINUTE).await.expect("known issue CL61");
+}
