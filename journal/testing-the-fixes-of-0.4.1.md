@@ -42,6 +42,7 @@ This page has how far each got, what the fixes cost, and the leads that nobody h
 | The fixes of RE20 to RE22, RE24 and EX52 | Regressions for which those of RE21 and EX52 were undone | 33 pauses, cuts and stalls without a false health, and four changes of epoch without an `unknown` |
 | The fixes of LI22 to LI24 | LI25, and a regression for which that of LI24 was undone | About 30 runs without a crash, also on narrow uplinks |
 | The fixes of OP30 to OP32 | OP33 to OP35 | 191 rounds of glitches and restarts, and 174 kills at an epoch's end |
+| The fixes of CL60 to CL63, FI111 to FI114 and OP33 to OP35 | What was left of CL60 and CL61 | The recorded cases |
 
 The readers judged some changed tests to be weaker. Two tests of clocks wait longer for a true correction, as the new rule does.
 EX50's test allows deadlocks among readers, which its script did not. FI70's no longer checks delivery, and FI73's lacks the case with a `CmonId`.
@@ -50,7 +51,7 @@ The outside check does not record a refusal after which a member calls again, an
 Readers also found the tests of CO20, of certificates, of a request after a withdrawn stop and of the roll call weaker than before. Each has been made as strict again.
 The `eraser` scenario's envelopes now live 100 s in place of 30, as one reader advised and another checked: its liar cuts honest links for as long as a payment waits. In ten runs the longest wait was 12 to 22 s, and in one of CI's 27.
 
-Nobody else has yet tried the fixes of CL60 to CL63, FI111 to FI114, OP33 to OP35, FI40 and CN12. Those of ST41, CL12, CL32 and CN33 were only read. Nearly each tester of fixes found a bug that one had brought.
+Nobody else has yet tried the second fix of CL60, or those of FI40 and CN12. Those of ST41, CL12, CL32 and CN33 were only read. Nearly each tester of fixes found a bug that one had brought.
 
 ## What the fixes cost
 
@@ -61,7 +62,14 @@ Both ran on a quiet machine of 32 EPYC cores, in turns, with the seeds 7109101 t
 | 74a70c5 | 2,368; 1,296; 1,264 | 2,032; 1,688; 1,608 | 1,385; 1,294; 1,230 |
 | e53d9d6 | 1,312; 1,272; 1,376 | 1,792; 1,672; 1,584 | 1,316; 1,275; 1,260 |
 
-No cost shows. The first run of 74a70c5 was the machine's first. In an earlier comparison its first run missed too, with 18,176 ms, and neither miss was traced.
+Later the same was run on 6de108e, with the seeds 7109201 to 7109203, after one run of each that did not count.
+
+| | `quayline-local --seconds 30`: the worst member's p99, ms | `lose-a-third`: the worst second's p99, ms | Processor time of both, s |
+|---|---|---|---|
+| 74a70c5 | 1,280; 1,264; 1,280 | 1,744; 1,800; 1,576 | 1,264; 1,268; 1,286 |
+| 6de108e | 1,256; 1,264; 1,304 | 1,584; 1,888; 1,776 | 1,253; 1,263; 1,293 |
+
+No cost shows. The machine's first run missed again, with 2,736 ms on 74a70c5, while its cores waited 20 s for their host. In the first table, the first run of 74a70c5 was the machine's first. In an earlier comparison its first run missed too, with 18,176 ms, and neither miss was traced.
 The rates of the settler and the export were not measured again.
 
 ## Leads
