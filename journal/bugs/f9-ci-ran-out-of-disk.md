@@ -10,4 +10,4 @@ State: fixed
 
 **Fix.** `.ci/run` builds without those caches, and a test's folder goes as soon as it has passed.
 
-**Test.** None. `CONTRIBUTING.md` has the room that a whole run needs, which was sampled with `df` every five seconds.
+**Test.** None. Sampled every five seconds, the checkout now reached 11.4 GB, and the folders of Python's tests 1.5.
