@@ -1,6 +1,18 @@
 # The check from outside
 
-[The check](../tests/outside/README.md) has been run twelve times. This page has the last five runs, and [the earlier ones](#the-earlier-runs) in brief.
+[The check](../tests/outside/README.md) has been run thirteen times. This page has the last six runs, and [the earlier ones](#the-earlier-runs) in brief.
+
+## The thirteenth run
+
+Somebody who wrote none of the fixes ran all of it on 313f346, on 32 idle Xeon cores, with the seed 528400962. That was 6,266,561 requests, 9,400,363 transactions and 6,615 faults.
+79 of 82 runs were clean, and the judge caught 87 of 88 planted faults. No receipt moved, and no certified answer was false.
+
+| Run | Result | Cause |
+|---|---|---|
+| `witness -n 10` | Nine calls took 5.00 to 5.05 s | [RE26](bugs/re26-lead-that-is-cut-off-after-a-power-cut.md), in the client |
+| `clocks_put_right` | Three answers of `unknown` | [O44](bugs/o44-a-clock-hides-a-start.md), by reading a fault of the check |
+| `quotas` | One call without a result | [O42](bugs/o42-timed-call-of-a-stopped-member.md), a fault of the check |
+| The plants in `epochs --closed` | One of 43 was missed | [O43](bugs/o43-a-plant-without-a-request.md), a fault of the check |
 
 ## The check without excuses
 

@@ -622,3 +622,7 @@ The letters of these ids name the part that was being tested.
 | [CL63](cl63-slow-refusal-of-a-pin.md) | A forked worker repeated a PIN whose refusal came after its time limit | fixed |
 | [LI24](li24-dripped-recent-results.md) | A liar that alone holds recent results can keep the filling of gaps to itself | **open** |
 | [LI25](li25-sole-holder-with-many-holes.md) | History with over 16 holes, which only one peer holds, is filled in by the hour | **open** |
+| [RE26](re26-lead-that-is-cut-off-after-a-power-cut.md) | After a power cut, a call whose lead is cut off can take just over 5 s | **open** |
+| [O42](o42-timed-call-of-a-stopped-member.md) | The check from outside timed calls that a quota rightly refused | fixed |
+| [O43](o43-a-plant-without-a-request.md) | One of the check's planted faults could change nothing | fixed |
+| [O44](o44-a-clock-hides-a-start.md) | The check from outside blames a starting validator whose clock is wrong | **open** |
