@@ -9,6 +9,6 @@ State: fixed
 **Cause.** Only ids are put to the vote, and the contents were those of the first answer to arrive.
 
 **Fix.** They are those of the validator that ranks first, which is the home unless that has failed.
-That was not enough on a busy list, where the home's page differed and it was then no longer asked: 7 of 28 runs were wrong. So it now stays first for as long as it answers.
+That was not enough on a busy list, where the home's page differed and it was then no longer asked: 7 of 28 runs were wrong. So it now stays first, unless a page is agreed before it has answered. The later amounts are then another validator's word.
 
 **Test.** `the_amounts_of_a_long_list_are_the_homes_although_another_answers_first`. It fails without the fix.

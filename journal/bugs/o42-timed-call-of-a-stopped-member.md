@@ -9,5 +9,6 @@ State: fixed
 **Cause.** The payers of timed calls were drawn from all members, among them the six whose quotas and suspensions that schedule keeps changing.
 
 **Fix.** In those schedules they are drawn from the others. The number of timed calls is the same.
+A second reader agreed, and noted that those six are now not timed there even while they are in good standing.
 
 **Test.** That schedule.
