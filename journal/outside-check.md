@@ -13,6 +13,9 @@ Somebody who wrote none of the fixes ran all of it on 313f346, on 32 idle Xeon c
 | `clocks_put_right` | Three answers of `unknown` | [O44](bugs/o44-a-clock-hides-a-start.md), by reading a fault of the check |
 | `quotas` | One call without a result | [O42](bugs/o42-timed-call-of-a-stopped-member.md), a fault of the check |
 | The plants in `epochs --closed` | One of 43 was missed | [O43](bugs/o43-a-plant-without-a-request.md), a fault of the check |
+| `--validators 100`, with the seed 766515049 | 5.7 s without a new result, before any fault | [O45](bugs/o45-the-check-sends-nothing.md), a fault of the check |
+
+Among 100 validators no other rule broke in 113,992 requests and 237 faults. The slowest call took 2.4 s.
 
 ## The check without excuses
 

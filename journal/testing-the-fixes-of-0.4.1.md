@@ -53,6 +53,17 @@ The `eraser` scenario's envelopes now live 100 s in place of 30, as one reader a
 
 Nobody else has yet tried the second fix of CL60, or those of FI40 and CN12. Those of ST41, CL12, CL32 and CN33 were only read. Nearly each tester of fixes found a bug that one had brought.
 
+## The first reproductions
+
+On the programs of 313f346, 107 of the 117 scripts that came with the first reports pass. LI1 to LI3 and PR1 passed three times each, with liars that were built from 74a70c5.
+
+| Scripts | Result |
+|---|---|
+| SU14 | Shows, and is a known issue |
+| OP6 | Shows, since it follows the old runbook |
+| EX2, EX15, FI19, SU7 | Cannot run, since they do not name their dividend with `--event` |
+| FI20, LE4, LE6, and one of U2's | Stop before their verdict, which is no pass |
+
 ## What the fixes cost
 
 Both ran on a quiet machine of 32 EPYC cores, in turns, with the seeds 7109101 to 7109103.

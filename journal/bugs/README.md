@@ -626,3 +626,4 @@ The letters of these ids name the part that was being tested.
 | [O42](o42-timed-call-of-a-stopped-member.md) | The check from outside timed calls that a quota rightly refused | fixed |
 | [O43](o43-a-plant-without-a-request.md) | One of the check's planted faults could change nothing | fixed |
 | [O44](o44-a-clock-hides-a-start.md) | The check from outside blames a starting validator whose clock is wrong | **open** |
+| [O45](o45-the-check-sends-nothing.md) | Among 100 validators, the check from outside sent nothing for 5 s and blamed the network | **open** |

@@ -11,4 +11,4 @@ State: fixed
 **Fix.** In those schedules they are drawn from the others. The number of timed calls is the same.
 A second reader agreed, and noted that those six are now not timed there even while they are in good standing.
 
-**Test.** That schedule.
+**Test.** That schedule, which was then clean with the seed 40054610. The draws have changed, so the old seed does not repeat the case.
