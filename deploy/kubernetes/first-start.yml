@@ -17,7 +17,7 @@ spec:
     seccompProfile: { type: RuntimeDefault }
   containers:
     - name: tallyrun
-      image: tallyrun:0.4.1
+      image: tallyrun:0.5.0
       args: [init]
       securityContext:
         allowPrivilegeEscalation: false

@@ -26,7 +26,7 @@ spec:
         seccompProfile: { type: RuntimeDefault }
       containers:
         - name: tallyrun
-          image: tallyrun:0.4.1
+          image: tallyrun:0.5.0
           args: [node]
           ports:
             - { name: peers, containerPort: 7640, protocol: UDP }

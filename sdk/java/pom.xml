@@ -4,7 +4,7 @@
 
   <groupId>org.tallyrun</groupId>
   <artifactId>tallyrun</artifactId>
-  <version>0.4.1</version>
+  <version>0.5.0</version>
   <name>Tallyrun</name>
   <description>The Java SDK for Tallyrun: signs, retries, fails over and verifies</description>
   <licenses>

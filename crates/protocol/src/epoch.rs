@@ -16,7 +16,7 @@ use crate::{
 /// The oldest version of the protocol, which is that of a genesis that names none.
 pub const FIRST_PROTOCOL: u32 = 1;
 /// The highest version that a release has. A new network begins with it.
-pub const RELEASED_PROTOCOL: u32 = 2;
+pub const RELEASED_PROTOCOL: u32 = 3;
 /// The highest version that this software can take part in. A build for rehearsals makes one up.
 pub const NEWEST_PROTOCOL: u32 =
     if cfg!(feature = "next-protocol") { RELEASED_PROTOCOL + 1 } else { RELEASED_PROTOCOL };
