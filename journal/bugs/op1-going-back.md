@@ -10,4 +10,4 @@ State: fixed
 
 **Fix.** Release 0.3.1, which is `deploy/release-0.3.1.patch` on 0.3.0, asks of a block with a QC only that it is well formed, as later releases do. To bring the old election back under protocol 1 would not have helped with blocks that are already written.
 
-**Test.** `tests/test_going_back.py`, which fails with 0.3.0. CI builds one more release for it.
+**Test.** It was `tests/test_going_back.py`. Release 0.5.0 withdrew the way back, with that test and the patch, because it led to a release that loses data.
