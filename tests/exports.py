@@ -40,8 +40,9 @@ def copy_of(database: str) -> str:
 
 
 def take_back_to_format_11(database: str) -> None:
-    """It undoes as much of the step to format 12 as that needs to run again."""
+    """It undoes as much of the steps to formats 12 and 13 as they need to run again."""
     undo = """
+        ALTER TABLE progress DROP block_time CASCADE;
         ALTER TABLE written_obligations DROP opening_quantity, DROP opening_cash;
         ALTER TABLE opening_instructions RENAME TO left_over;
         ALTER TABLE shards DROP turn;

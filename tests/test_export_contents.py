@@ -35,6 +35,10 @@ def outcomes(desk, transactions, party: int) -> list[str]:
     return list(desk.client.submit(envelope, timeout=PATIENCE).outcomes)
 
 
+def moment(time: int) -> str:
+    return f"'epoch'::timestamptz + '{time} ms'"
+
+
 def wait_until_unused(books: str) -> None:
     sessions = "SELECT count(*) FROM pg_stat_activity WHERE datname = current_database()"
     eventually(lambda: ask(books, sessions) == "1")
@@ -67,7 +71,7 @@ def test_an_opening_time_that_a_migration_has_guessed_hides_no_later_block(desk,
     time = desk.send([t.Transfer(6, 7, t.CASH, 1)], 6)[0].proof.checkpoint.time
     ask(books, "UPDATE progress SET opening_time = now() + '1 min'")
     desk.run(export)
-    then = f"balances_at(to_timestamp({time + 1} / 1000.0))"
+    then = f"balances_at({moment(time)})"
     cash = ask(books, f"SELECT amount FROM {then} WHERE (account, asset) = (6, 0)")
     assert cash == str(desk.holdings(6)[t.CASH])
 

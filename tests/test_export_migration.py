@@ -15,7 +15,7 @@ from test_export_troubles import exporting, locked, waiting_for
 
 RELATIONS = """transactions signers instructions pending_instructions failed_instructions
     dated_instructions obligations obligation_trades obligation_events postings balances accounts
-    assets parties keys governance statement positions statement_page(1) balances_at(now())"""
+    assets parties keys governance statement positions statement_page(1)"""
 
 
 def trade(desk, name: str, has_dates: bool) -> None:
@@ -32,7 +32,7 @@ def trade(desk, name: str, has_dates: bool) -> None:
     desk.send([*named, cancelled.cancellation], 1, 2, VENUE)
 
 
-@pytest.mark.parametrize(("release", "protocol"), [("0.3.0", 1), ("0.4.0", 2)])
+@pytest.mark.parametrize(("release", "protocol"), [("0.3.0", 1), ("0.4.0", 2), ("0.4.1", 2)])
 def test_it_migrates_under_kills_equals_a_new_export_and_keeps_its_readers(
     tmp_path, monkeypatch, release, protocol
 ):
@@ -53,7 +53,10 @@ def test_it_migrates_under_kills_equals_a_new_export_and_keeps_its_readers(
         before = ask(books, f"{page}; TABLE progress")
 
         # In the recount, in a step, and among the views.
-        for table, mode in ("folded", "SHARE"), ("memory", "SHARE"), ("keys", "ACCESS EXCLUSIVE"):
+        stops = [("folded", "SHARE"), ("memory", "SHARE"), ("keys", "ACCESS EXCLUSIVE")]
+        if release == "0.4.1":
+            stops[:2] = [("shards", "ROW SHARE")]
+        for table, mode in stops:
             with locked(books, f"{table} IN {mode} MODE"), exporting(desk, books):
                 waiting_for(books, table)
             wait_until_unused(books)
@@ -62,7 +65,9 @@ def test_it_migrates_under_kills_equals_a_new_export_and_keeps_its_readers(
         trade(desk, "AFTER", protocol > 1)
         for database in books, anew:
             desk.run(f"export --once --postgres {database}")
+        time = ask(books, "SELECT extract(epoch FROM block_time) FROM progress")
+        relations = [*RELATIONS.split(), f"balances_at(to_timestamp({time}))"]
         each = "SELECT '{0}', found::text FROM {0} AS found"
-        rows = " UNION ALL ".join(map(each.format, RELATIONS.split())) + " ORDER BY 1, 2"
+        rows = " UNION ALL ".join(map(each.format, relations)) + " ORDER BY 1, 2"
         assert ask(books, rows).splitlines() == ask(anew, rows).splitlines()
         assert "AFTER" in ask(books, page)

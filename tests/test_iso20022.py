@@ -489,7 +489,8 @@ def test_all_statements_agree_with_the_proven_balances_after_the_exporter_is_kil
         proven = desk.holdings(account)
         assert proven != then[account]
         for query in [
-            "SELECT asset, amount FROM balances_at(now()) WHERE account = {}",
+            "SELECT asset, amount FROM balances_at((SELECT block_time FROM progress))"
+            " WHERE account = {}",
             "SELECT DISTINCT ON (asset) asset, replace(balance::text, '.', '') FROM statement"
             " WHERE account = {} ORDER BY asset, height DESC, index DESC",
         ]:

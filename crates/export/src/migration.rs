@@ -9,11 +9,19 @@ const OLDEST_FORMAT: i32 = 10;
 /// The SQL that leads from each format to the next, from the oldest on. A new database gets `schema.sql`
 /// and then all of them. `views.sql` is always of the newest format, and is run after any step. A step that was
 /// released never changes.
-pub(crate) const STEPS: &[&str] = &[include_str!("clearing.sql"), include_str!("inherited.sql")];
+pub(crate) const STEPS: &[&str] = &[
+    include_str!("clearing.sql"),
+    include_str!("inherited.sql"),
+    concat!(
+        // A step may have a file for each subject.
+        include_str!("reached.sql"),
+    ),
+];
 /// For each step, the tables that it locks against readers.
 const ALTERED: [&[&str]; STEPS.len()] = [
     &["progress", "written_transactions"],
     &["written_obligations", "written_dated_instructions", "memory", "shards"],
+    &["progress"],
 ];
 pub(crate) const VIEWS: &str = include_str!("views.sql");
 pub(crate) const FORMAT: i32 = OLDEST_FORMAT + STEPS.len() as i32;
@@ -79,7 +87,7 @@ mod tests {
         let digest = Digest::of("export-format", &words).to_string();
         assert_eq!(
             (FORMAT, &digest[..16]),
-            (12, "9ca519024b0407a1"),
+            (13, "9edbd2e186e2cb66"),
             "add a step, and then pin both anew"
         );
     }

@@ -32,12 +32,15 @@ pub(crate) struct Place {
     pub height: Height,
     /// The id of that height's checkpoint.
     checkpoint: Digest,
+    /// Whether the database has that block's time. One that was migrated lacks it.
+    pub has_time: bool,
 }
 
 impl Place {
     /// Fails unless the database is of this export. No run is written until the transaction ends.
     pub(crate) async fn lock(sql: &Transaction<'_>, export: &Export<'_>) -> Result<Self, Error> {
-        let row = sql.query_one("SELECT * FROM progress FOR UPDATE", &[]).await?;
+        let query = "SELECT *, to_jsonb(progress) ->> 'block_time' IS NOT NULL AS has_time FROM progress FOR UPDATE";
+        let row = sql.query_one(query, &[]).await?;
         if row.try_get::<_, &str>("network")? != export.genesis.network().to_string() {
             return Err(Error::OtherNetwork);
         }
@@ -51,6 +54,7 @@ impl Place {
             member,
             height,
             checkpoint: checkpoint.map_err(|_| Error::OtherHistory(height))?,
+            has_time: row.try_get("has_time")?,
         })
     }
 
@@ -58,26 +62,39 @@ impl Place {
         if next.previous != self.checkpoint {
             return Err(Error::OtherHistory(self.height));
         }
-        Ok(Self { height: next.height, checkpoint: next.id(), ..self })
+        Ok(Self { height: next.height, checkpoint: next.id(), has_time: true, ..self })
+    }
+
+    /// Stores the time of `block`, if the database stands at it.
+    pub(crate) async fn note_time(
+        connection: &mut Connection,
+        block: &Checkpoint,
+    ) -> Result<(), Error> {
+        let (sql, _) = enter(connection).await?;
+        let note = "UPDATE progress SET block_time = $1::text::timestamptz WHERE checkpoint = $2";
+        sql.execute(note, &[&Time(block.time).to_string(), &block.id().to_string()]).await?;
+        Ok(sql.commit().await?)
     }
 
     /// It waits for any other writer, and then sees whether that one committed, or has migrated the database.
     ///
-    /// The opening is no later than the `next` block. For a database of format 10 a migration could only guess its time.
+    /// `times` are those of the run's first block and of its last. The opening is no later than the first.
+    /// For a database of format 10 a migration could only guess its time.
     pub(crate) async fn advance(
         self,
         sql: &Transaction<'_>,
-        next: Timestamp,
+        times: [Timestamp; 2],
         to: Self,
     ) -> Result<(), Error> {
         let advance = "
-            UPDATE progress SET height = $1, checkpoint = $2, opening_time = least(opening_time, $7::text::timestamptz)
+            UPDATE progress SET height = $1, checkpoint = $2, opening_time = least(opening_time, $7::text::timestamptz),
+                                block_time = $8::text::timestamptz
             WHERE (height, checkpoint, format) = ($3, $4, $5) AND member IS NOT DISTINCT FROM $6";
         let [to, from] = [to, self].map(|it| (bigint(it.height.0), it.checkpoint.to_string()));
         let member = self.member.map(|member| bigint(member.0));
-        let next = Time(next).to_string();
+        let [first, last] = times.map(|time| Time(time).to_string());
         match sql
-            .execute(advance, &[&to.0, &to.1, &from.0, &from.1, &FORMAT, &member, &next])
+            .execute(advance, &[&to.0, &to.1, &from.0, &from.1, &FORMAT, &member, &first, &last])
             .await?
         {
             0 => Err(Error::Moved),
