@@ -11,7 +11,7 @@ use serde::Serialize;
 use serde_json::json;
 use tallyrun_client::{Fail, Listed};
 use tallyrun_protocol::{
-    Account, AccountId, CertifiedAccount, Digest, DuePlace, Mark, Obligation,
+    Account, AccountId, CertifiedAccount, Digest, DuePlace, Height, Mark, Obligation,
     api::{ListedObligation, ObligationFilter},
 };
 
@@ -24,6 +24,9 @@ use crate::{
     parties::Party,
     session::{Connection, Session},
 };
+
+/// While a settler is at work, all of a page can end as it is read.
+const MOST_REREADS: usize = 3;
 
 /// List the obligations that have not ended, as one validator says, with the likely reason for each fail
 #[derive(clap::Args)]
@@ -69,56 +72,84 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
     let member = Party::id_if_given(args.member, &session).await?;
     let assets = Assets::current(&session).await;
     let due = (args.due || args.open).then_some(args.due);
-    let mut filter = ObligationFilter { id: None, member, due, after: args.after };
+    let filter = ObligationFilter { id: None, member, due, after: args.after };
     if args.funding {
         let until = args.until.map(SettlementDate::end);
         return funding::show(filter, until, &session, &assets, output).await;
     }
-    let (mut listed, limit) = (Vec::new(), args.limit as usize);
-    let first_page = filter;
-    let mut heights = BTreeSet::new();
-    loop {
-        let Listed { height, list } = page(filter, &session).await?;
-        heights.insert(height);
-        listed.extend(&list);
-        filter.after = list.last().map(|last| last.place);
-        if list.len() < ListedObligation::PAGE || listed.len() > limit {
-            break;
+    let mut page = Page::read(filter, args.limit as usize, &session).await?;
+    for _ in 0..MOST_REREADS {
+        if page.is_overtaken {
+            page = Page::read(filter, args.limit as usize, &session).await?;
         }
     }
-    let has_more = listed.drain(limit.min(listed.len())..).next().is_some();
-    let next =
-        listed.last().filter(|_| has_more).map(|last: &ListedObligation| last.place.to_string());
-
-    let due = listed.iter().filter(|listed| listed.obligation.due_since.is_some());
-    let mut fails = HashMap::new();
-    if let Some(last) = due.clone().next_back() {
-        let accounts = due.flat_map(|it| it.obligation.sides()).map(|side| side.account).collect();
-        let read = session.client.fails(accounts, first_page, Some(last.place), session.timeout);
-        let read = read.await.context("cannot find out why they fail; see `tallyrun status`")?;
-        heights.insert(read.height);
-        fails = read.list;
-    }
-    let line = |listed: ListedObligation| {
-        if listed.obligation.due_since.is_none() {
-            return Some(Line { listed, reasons: Vec::new() });
-        }
-        let Fail { obligation, reasons } = fails.remove(&listed.obligation.id)?;
-        let reasons = reasons.into_iter().map(|(side, reason)| Reason::new(side, reason, member));
-        Some(Line { listed: ListedObligation { obligation, ..listed }, reasons: reasons.collect() })
-    };
-    let lines = Vec::from_iter(listed.into_iter().filter_map(line));
-
+    let Page { lines, next, heights, is_overtaken } = page;
     let when = match &Vec::from_iter(heights)[..] {
         [first, .., last] => format!("each at a height from {first} to {last}"),
         heights => format!("at height {}", heights[0]),
     };
     output::note(format!("{when}, as one validator says"));
-    let mut text = format!("obligations: {}", lines.len());
+    let is_all = args.after.is_none() && next.is_none() && !is_overtaken;
+    let mut text = output::count("obligations", lines.len(), is_all);
     text.extend(lines.iter().map(|line| line.text(&assets)));
-    text.extend(next.as_ref().map(|place| format!("\nThere are more: add --after {place}")));
-    output.print(&json!({ "obligations": lines, "next": next }), text);
+    text.extend(next.map(|place| format!("\nThere are more: add --after {place}")));
+    let next = next.map(|place| place.to_string());
+    output.print(&json!({ "obligations": lines, "next": next, "all": is_all }), text);
     Ok(())
+}
+
+struct Page {
+    lines: Vec<Line>,
+    /// The place to go on after, if there are more.
+    next: Option<DuePlace>,
+    /// Of its reads.
+    heights: BTreeSet<Height>,
+    /// All that it listed ended before their reasons were read. That does not mean that none is left.
+    is_overtaken: bool,
+}
+
+impl Page {
+    async fn read(filter: ObligationFilter, limit: usize, session: &Session) -> Result<Self> {
+        let mut listed = Vec::<ListedObligation>::new();
+        let mut heights = BTreeSet::new();
+        loop {
+            let after = listed.last().map(|last| last.place).or(filter.after);
+            let Listed { height, list } =
+                page(ObligationFilter { after, ..filter }, session).await?;
+            heights.insert(height);
+            listed.extend(&list);
+            if list.len() < ListedObligation::PAGE || listed.len() > limit {
+                break;
+            }
+        }
+        let has_more = listed.len() > limit;
+        listed.truncate(limit);
+        let next = listed.last().filter(|_| has_more).map(|last| last.place);
+
+        let due = listed.iter().filter(|listed| listed.obligation.due_since.is_some());
+        let mut fails = HashMap::new();
+        if let Some(last) = due.clone().next_back() {
+            let sides = due.flat_map(|listed| listed.obligation.sides());
+            let accounts = sides.map(|side| side.account).collect();
+            let read = session.client.fails(accounts, filter, Some(last.place), session.timeout);
+            let read =
+                read.await.context("cannot find out why they fail; see `tallyrun status`")?;
+            heights.insert(read.height);
+            fails = read.list;
+        }
+        let line = |&listed: &ListedObligation| {
+            if listed.obligation.due_since.is_none() {
+                return Some(Line { listed, reasons: Vec::new() });
+            }
+            let Fail { obligation, reasons } = fails.remove(&listed.obligation.id)?;
+            let words = |(side, reason)| Reason::new(side, reason, filter.member);
+            let reasons = reasons.into_iter().map(words).collect();
+            Some(Line { listed: ListedObligation { obligation, ..listed }, reasons })
+        };
+        let lines = Vec::from_iter(listed.iter().filter_map(line));
+        let is_overtaken = lines.is_empty() && !listed.is_empty();
+        Ok(Self { lines, next, heights, is_overtaken })
+    }
 }
 
 impl Line {

@@ -104,6 +104,11 @@ fn printable_lines(text: impl Display) -> String {
     Vec::from_iter(text.to_string().split('\n').map(printable)).join("\n")
 }
 
+/// The heading of a list that comes in pages. Scripts wait for `NAME: 0`, so only a total has that form.
+pub(crate) fn count(name: &str, count: usize, is_all: bool) -> String {
+    if is_all { format!("{name}: {count}") } else { format!("{name} on this page: {count} shown") }
+}
+
 /// Lines up the columns. No cell can begin a line.
 pub(crate) fn table<const N: usize>(rows: &[[String; N]]) -> String {
     let rows = Vec::from_iter(rows.iter().map(|row| row.each_ref().map(|cell| printable(cell))));

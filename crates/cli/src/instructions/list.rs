@@ -89,17 +89,14 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
     let next = next.map(|(height, index)| format!("{height}-{index}"));
 
     output::note(format!("at height {}, as one validator says", own.height.min(others.height)));
+    let is_all = args.from.is_none() && next.is_none();
     let section = |heading: &str, sides: &[PendingSide]| {
         let items = sides.iter().map(|PendingSide { instruction, reference, dated, .. }| {
             let terms = describe_kept(instruction, dated.as_ref(), *reference, &assets);
             format!("\n  {terms}\n    instruction {}", id(instruction, dated.as_ref()))
         });
-        format!(
-            "{heading} {}: {}{}",
-            assets.member(search.member),
-            sides.len(),
-            String::from_iter(items)
-        )
+        let name = format!("{heading} {}", assets.member(search.member));
+        output::count(&name, sides.len(), is_all) + &String::from_iter(items)
     };
     let mut text = format!(
         "{}\n{}",
