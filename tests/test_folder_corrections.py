@@ -100,13 +100,44 @@ def test_a_correction_that_came_with_its_request_goes_once_that_is_granted(pair)
     assert seller.send("--again") == {"A": "waived", "B": "pending", "cancel-A": "done"}
 
 
+SUPPLEMENT = "<SplmtryData><Envlp>{}</Envlp></SplmtryData></SctiesSttlmTxInstr>".format
+DESK = '<Desk xmlns="urn:example:desk">7</Desk>'
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "result", "is_advised"),
+    [
+        ("</SctiesSttlmTxInstr>", SUPPLEMENT(DESK), "pending", False),
+        ("</SctiesSttlmTxInstr>", SUPPLEMENT(DESK.replace("Desk", "Document")), "pending", False),
+        ("</SttlmParams>", "<RtrLeg>true</RtrLeg></SttlmParams>", "refused", True),
+        ("</SttlmParams>", f"{DESK}</SttlmParams>", "refused", True),
+        ("</FinInstrmId>", "<Desc>Äpfel</Desc></FinInstrmId>", "refused", True),
+        ("</FinInstrmId>", "<Desc>A & B</Desc></FinInstrmId>", "refused", True),
+        ("</Document>", "", "refused", False),
+        ("<TxId>NEW", "<TxId>" + "N" * 36, "refused", False),
+    ],
+)
+def test_a_correction_holds_its_original_back_whatever_else_it_has(
+    pair, old, new, result, is_advised
+):
+    seller, _ = pair
+    sell(*pair, "OLD", 2_000)
+    sell(*pair, "NEW", 200, link="OLD")
+    file = seller.inbox / "NEW.xml"
+    file.write_text(file.read_text().replace(old, new), encoding="latin-1")
+    assert seller.send(status=3) == {"NEW": result, "OLD": "refused"}
+    assert (("sese.024", "NEW") in rejected(seller)) == is_advised
+    sell(*pair, "NEW", 200, link="OLD")
+    assert seller.send(status=3) == {"NEW": "pending", "OLD": "refused"}
+
+
 def test_a_link_to_a_file_whose_txid_cannot_be_read_makes_no_second_trade(pair):
     seller, _ = pair
     sell(*pair, "A")
     seller.send()
     sell(*pair, "B", cash=900, link="A")
     broken = seller.inbox / "B.xml"
-    broken.write_text(broken.read_text().replace("</Document>", ""))
+    broken.write_text(broken.read_text().replace("<TxId>B", "<TxId>B</Id>"))
     sell(*pair, "C", cash=900, link="B")
     assert 'has read no instruction "B"' in seller.desk.complaint(seller.sending, 3)
     broken.unlink()

@@ -242,6 +242,7 @@ def test_a_bad_message_is_rejected_alone_and_a_members_text_stays_text(desk, off
     assert seller.news() == [
         "cents: rjctd DMON",
         "digit: rjctd DSEC",
+        "dtd: rjctd OTHR",
         "held: rjctd OTHR",
         "stranger: rjctd ICAG",
         "unlisted: rjctd DSEC",

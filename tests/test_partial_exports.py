@@ -2,6 +2,7 @@
 gives, or else the command refuses. Each test has its own members."""
 
 import contextlib
+import re
 import shutil
 
 import pytest
@@ -12,6 +13,7 @@ from desk import ISSUER, VENUE, in_seconds, open_desk
 from devnet import eventually
 from exports import snapshot, take_back_to_format_11, take_snapshots_often
 from readers import Postgres, ask
+from test_clearing_settler import edit_the_addresses, relay_before
 
 
 @pytest.fixture(scope="module")
@@ -173,6 +175,31 @@ def test_advices_refuse_a_snapshot_that_hides_parts_nets_or_requests(desk, postg
     assert "1 obligations that were due" in refusal and "1 nets" in refusal
     assert "a request to cancel" in desk.complaint(late.advising(18, "old"))
     told = late.advices(18, "new", f"--from-opening {int(file.stem)}")
+    assert "BEGUN: DELI 400 CRDT 400.00 USD PARC" in told
+
+
+def test_one_validator_cannot_hide_a_part_that_settled_before_the_snapshot(desk, postgres):
+    market = Market(desk, 40, 41)
+    begun = market.trade("BEGUN", 1_000)
+    height = desk.send([t.Transfer(0, 100, t.CASH, 1)], 0)[0].height
+    count = desk.network.get(0, f"/v1/parties?min_height={height}")[40]["notices"]
+    market.settle(begun, 600)
+    late = Books(desk, postgres, f"--snapshot {(file := snapshot(desk))}")
+    market.settle(begun)
+    late.catch_up()
+
+    def lie(_, truth):
+        return re.sub(rb'"notices":\d+', f'"notices":{count}'.encode(), truth)
+
+    with relay_before(desk, 0, lie):
+        try:
+            desk.run(
+                f"iso advices --member 40 --postgres {late.url} --out lied --validator 0"
+                f" --from-opening {int(file.stem)}"
+            )
+        finally:
+            edit_the_addresses(desk, lambda listed: listed[0].update(api=desk.network.urls[0]))
+    told = [iso.gist(*iso.read(it)) for it in (desk.network.folder / "lied").glob("*.xml")]
     assert "BEGUN: DELI 400 CRDT 400.00 USD PARC" in told
 
 

@@ -10,6 +10,8 @@ pub enum Error {
     Export(#[from] tallyrun_export::Error),
     #[error("cannot read what the export lacks; see `tallyrun status`")]
     Network(#[from] tallyrun_client::ReadError),
+    #[error("cannot read what the export lacks; see `tallyrun status`")]
+    Agreement(#[from] tallyrun_client::AgreementError),
     #[error("cannot use the folder {}: {}", .0.display(), .1)]
     Folder(PathBuf, io::Error),
     #[error(

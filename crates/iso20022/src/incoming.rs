@@ -5,6 +5,7 @@
 
 mod cancellation;
 mod fields;
+mod identity;
 mod instruction;
 #[cfg(test)]
 mod tests;
@@ -56,8 +57,11 @@ pub struct Refusal {
     pub subject: Option<Subject>,
     /// The `TxId`s that it was meant to correct. Its own correction may name only it.
     pub earlier: Vec<Reference>,
-    /// It names an instruction with a position, as a trade of its own would, or a correction by mistake.
+    /// It names an instruction with a position, as a trade of its own would, or a correction by mistake. Or its links
+    /// cannot all be read.
     pub has_unclear_link: bool,
+    /// It ends before its last tag, so the rest may be yet to be written.
+    pub is_cut_off: bool,
     pub reason: Reason,
 }
 
@@ -71,55 +75,53 @@ impl Reason {
     }
 }
 
-impl From<Reason> for Refusal {
-    fn from(reason: Reason) -> Self {
-        Self { subject: None, earlier: Vec::new(), has_unclear_link: false, reason }
-    }
-}
-
 impl Subject {
     pub fn reference(self) -> Reference {
         let (Self::Instruction(reference) | Self::Cancellation(reference)) = self;
         reference
-    }
-
-    fn refused(self, reason: Reason) -> Refusal {
-        Refusal { subject: Some(self), earlier: Vec::new(), has_unclear_link: false, reason }
     }
 }
 
 impl Request {
     /// One `Document`, alone or within any wrapper, with or without a business header.
     pub fn parse(bytes: &[u8]) -> Result<Self, Refusal> {
-        let text = decode(bytes)?;
+        let (text, _, is_damaged) = encoding_rs::UTF_8.decode(bytes);
+        let identified = |reason| identity::refusal(&text, reason);
+        check_size(bytes, &text).map_err(identified)?;
         let options = ParsingOptions { allow_dtd: false, ..ParsingOptions::default() };
-        let tree = Document::parse_with_options(&text, options).map_err(|error| match error {
-            roxmltree::Error::DtdDetected => {
-                Reason::other("it has a DTD, which ISO 20022 does not allow")
-            }
-            error => Reason::other(format!("it is not well-formed XML: {error}")),
+        let tree = Document::parse_with_options(&text, options).map_err(|error| {
+            identified(Reason::other(match error {
+                roxmltree::Error::DtdDetected => "it has a DTD, which ISO 20022 does not allow".into(),
+                error => format!("it is not well-formed XML: {error}"),
+            }))
         })?;
-        let (name, body) = message(&tree)?;
+        if is_a_copy(&tree) {
+            // It speaks for no trade, so it neither holds one back nor is answered.
+            let reason = Reason::other("CpyDplct: it is a copy, which is only for information");
+            return Err(identity::refusal("", reason));
+        }
+        if is_damaged {
+            let text = "it is neither UTF-8 nor UTF-16 with a byte order mark";
+            return Err(identified(Reason::other(text)));
+        }
+        Self::read(&tree).map_err(identified)
+    }
+
+    fn read(tree: &Document) -> Result<Self, Reason> {
+        let (name, body) = message(tree)?;
         let version =
             |family| name.strip_prefix(family).and_then(|number: &str| number.parse::<u8>().ok());
-        let request = match body.tag_name().name() {
+        match body.tag_name().name() {
             "SctiesSttlmTxInstr" if version("sese.023.001.") >= Some(9) => {
-                Self::Instruct(SettlementInstruction::read(Fields::of(body)?)?.into())
+                Ok(Self::Instruct(SettlementInstruction::read(Fields::of(body)?)?.into()))
             }
             "SctiesTxCxlReq" if version("sese.020.001.") >= Some(6) => {
-                Self::Cancel(CancellationRequest::read(Fields::of(body)?)?)
+                Ok(Self::Cancel(CancellationRequest::read(Fields::of(body)?)?))
             }
             _ => Err(Reason::other(format!(
                 "it is a `{name:.40}`, and only sese.023.001.09, sese.020.001.06 and their later versions are taken"
-            )))?,
-        };
-        let says_copy = |node: Node| node.has_tag_name("CpyDplct") && node.text() != Some("DUPL");
-        if tree.descendants().any(says_copy) {
-            return Err(
-                Reason::other("CpyDplct: it is a copy, which is only for information").into()
-            );
+            ))),
         }
-        Ok(request)
     }
 
     pub fn cancellation(&self) -> Option<&CancellationRequest> {
@@ -137,13 +139,9 @@ impl Request {
     }
 }
 
-fn decode(bytes: &[u8]) -> Result<std::borrow::Cow<'_, str>, Reason> {
+fn check_size(bytes: &[u8], text: &str) -> Result<(), Reason> {
     if bytes.len() > MAX_BYTES {
         return Err(Reason::other(format!("it has over {} KiB", MAX_BYTES >> 10)));
-    }
-    let (text, _, is_damaged) = encoding_rs::UTF_8.decode(bytes);
-    if is_damaged {
-        return Err(Reason::other("it is neither UTF-8 nor UTF-16 with a byte order mark"));
     }
     let count = |wanted| text.bytes().filter(|&byte| byte == wanted).count();
     if count(b'<') > MAX_TAGS || count(b'=') > MAX_ATTRIBUTES {
@@ -151,23 +149,38 @@ fn decode(bytes: &[u8]) -> Result<std::borrow::Cow<'_, str>, Reason> {
             "it has over {MAX_TAGS} tags or {MAX_ATTRIBUTES} attributes"
         )));
     }
-    Ok(text)
+    Ok(())
+}
+
+/// The name of the message that this element is the `Document` of.
+fn name_of<'a>(node: Node<'a, '_>) -> Option<&'a str> {
+    node.tag_name().namespace()?.strip_prefix(NAMESPACE).filter(|_| node.has_tag_name("Document"))
+}
+
+/// Supplementary data may hold any element, even another message.
+fn is_within_a_message(node: Node) -> bool {
+    node.ancestors().skip(1).any(|ancestor| name_of(ancestor).is_some())
+}
+
+/// By its own header. `Rltd` is that of another message.
+fn is_a_copy(tree: &Document) -> bool {
+    let marks = tree.descendants().filter(|node| node.has_tag_name("CpyDplct"));
+    marks.filter(|mark| mark.text().map(str::trim_ascii) != Some("DUPL")).any(|mark| {
+        !is_within_a_message(mark) && !mark.ancestors().any(|node| node.has_tag_name("Rltd"))
+    })
 }
 
 /// Its name, such as `sese.023.001.11`, and the one element within its `Document`.
 fn message<'a>(tree: &'a Document) -> Result<(&'a str, Node<'a, 'a>), Reason> {
-    let documents = Vec::from_iter(tree.descendants().filter(|node| node.has_tag_name("Document")));
-    let [document] = documents[..] else {
+    let outermost = tree.descendants().filter_map(|node| Some((name_of(node)?, node)));
+    let documents = Vec::from_iter(outermost.filter(|&(_, node)| !is_within_a_message(node)));
+    let [(name, document)] = documents[..] else {
         return Err(Reason::other(format!(
-            "it has {} `Document`s; put one into each file",
+            "it has {} `Document`s in a namespace under {NAMESPACE}; put one into each file",
             documents.len()
         )));
     };
     let namespace = document.tag_name().namespace();
-    let name = namespace.and_then(|namespace| namespace.strip_prefix(NAMESPACE));
-    let name = name.ok_or_else(|| {
-        Reason::other(format!("its `Document` is in no namespace under {NAMESPACE}"))
-    })?;
     match Vec::from_iter(document.children().filter(Node::is_element))[..] {
         [body] if body.tag_name().namespace() == namespace => Ok((name, body)),
         _ => Err(Reason::other("its `Document` must hold one message")),

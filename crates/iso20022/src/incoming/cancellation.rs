@@ -3,7 +3,7 @@
 use tallyrun_protocol::{Reference, Side, Timestamp};
 
 use super::{
-    Reason, Refusal, Subject,
+    Reason,
     fields::{Fields, missing},
     instruction::{self, Payment, When},
 };
@@ -42,14 +42,9 @@ pub struct Details {
 }
 
 impl CancellationRequest {
-    pub(super) fn read(mut fields: Fields) -> Result<Self, Refusal> {
+    pub(super) fn read(mut fields: Fields) -> Result<Self, Reason> {
         let path = "AcctOwnrTxId/SctiesSttlmTxId/TxId";
         let reference = fields.reference(path)?.ok_or_else(|| missing(path, "REFE"))?;
-        Self::read_the_rest(reference, fields)
-            .map_err(|reason| Subject::Cancellation(reference).refused(reason))
-    }
-
-    fn read_the_rest(reference: Reference, mut fields: Fields) -> Result<Self, Reason> {
         let (side, is_against_payment) = fields.movement("AcctOwnrTxId/SctiesSttlmTxId")?;
         let account = fields.optional("SfkpgAcct/Id")?;
         // A sese.027 has no codes for terms.

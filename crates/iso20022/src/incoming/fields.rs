@@ -39,6 +39,10 @@ impl Fields {
         }
         let length = path.len();
         for child in element.children().filter(Node::is_element) {
+            // The standard lets it hold anything, and lets a receiver ignore it.
+            if length == 0 && child.has_tag_name("SplmtryData") {
+                continue;
+            }
             path.extend((length > 0).then_some('/'));
             path.push_str(child.tag_name().name());
             if child.tag_name().namespace() != element.tag_name().namespace() {
@@ -52,18 +56,8 @@ impl Fields {
 
     /// Whether anything is at or below this path.
     pub(super) fn has(&self, path: &str) -> bool {
-        self.peek(path).next().is_some()
-    }
-
-    /// The texts at or below this path, which are not taken.
-    pub(super) fn peek(&self, path: &str) -> impl Iterator<Item = &str> {
-        let is_within = move |field: &&Field| {
-            field
-                .path
-                .strip_prefix(path)
-                .is_some_and(|rest| rest.is_empty() || rest.starts_with('/'))
-        };
-        self.0.iter().filter(is_within).map(|field| &*field.text)
+        let mut rests = self.0.iter().filter_map(|field| field.path.strip_prefix(path));
+        rests.any(|rest| rest.is_empty() || rest.starts_with('/'))
     }
 
     pub(super) fn all(&mut self, path: &str) -> Vec<Field> {

@@ -4,7 +4,7 @@ use jiff::{civil::Date, tz::Offset};
 use tallyrun_protocol::{Reference, Side, Timestamp};
 
 use super::{
-    Reason, Refusal, Subject,
+    Reason,
     fields::{Fields, missing},
 };
 use crate::identifiers::{is_isin, is_lei};
@@ -111,27 +111,11 @@ pub struct Payment {
 }
 
 impl SettlementInstruction {
-    pub(super) fn read(mut fields: Fields) -> Result<Self, Refusal> {
+    pub(super) fn read(mut fields: Fields) -> Result<Self, Reason> {
         let reference = fields.reference("TxId")?.ok_or_else(|| missing("TxId", "REFE"))?;
         let links = fields.all("Lnkgs/Ref/SctiesSttlmTxId");
-        // One that is to settle with another, or after it, may be a trade of its own.
-        let corrects = fields.peek("Lnkgs/PrcgPos").all(|position| position == "INFO");
         let links = links.iter().filter(|link| link.text != "NONREF");
-        let has_unclear_link = !corrects && links.clone().next().is_some();
-        let links = links.filter(|_| corrects);
         let earlier = Vec::from_iter(links.filter_map(|link| link.text.parse().ok()));
-        Self::read_the_rest(reference, &earlier, fields).map_err(|reason| Refusal {
-            earlier,
-            has_unclear_link,
-            ..Subject::Instruction(reference).refused(reason)
-        })
-    }
-
-    fn read_the_rest(
-        reference: Reference,
-        earlier: &[Reference],
-        mut fields: Fields,
-    ) -> Result<Self, Reason> {
         check_conditions(&mut fields)?;
         let (side, is_against_payment) = fields.movement("SttlmTpAndAddtlParams")?;
         let (quantity, is_face_amount) = quantity(&mut fields, "QtyAndAcctDtls")?;
@@ -145,7 +129,7 @@ impl SettlementInstruction {
             common_id: fields
                 .reference("SttlmTpAndAddtlParams/CmonId")?
                 .filter(|id| id.as_str() != "NONREF"),
-            earlier: earlier.into(),
+            earlier,
             side,
             trade_date: trade_date(&mut fields, "TradDtls")?,
             settlement: settlement(&mut fields, "TradDtls")?,

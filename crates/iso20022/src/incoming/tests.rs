@@ -18,6 +18,54 @@ fn wrapped(header: &str) -> String {
     before("<Document", &header) + "</BizMsg>"
 }
 
+fn supplemented(data: &str) -> String {
+    before("</SctiesSttlmTxInstr>", &format!("<SplmtryData><Envlp>{data}</Envlp></SplmtryData>"))
+}
+
+fn link(position: &str, reference: &str) -> String {
+    let reference = format!("<Ref><SctiesSttlmTxId>{reference}</SctiesSttlmTxId></Ref>");
+    format!("<Lnkgs><PrcgPos><Cd>{position}</Cd></PrcgPos>{reference}</Lnkgs>")
+}
+
+#[test]
+fn a_refused_correction_keeps_its_txid_and_its_links_whatever_is_wrong_with_the_rest() {
+    let correction = before("<TradDtls>", &link("INFO", "O&amp;L&#68;"));
+    let with = |tag: &str, added: &str| correction.replacen(tag, &format!("{added}{tag}"), 1);
+    let other = "<SplmtryData><Document><SctiesSttlmTxInstr><TxId>B</TxId></SctiesSttlmTxInstr></Document></SplmtryData>";
+    let latin1 = with("</FinInstrmId>", "<Desc>\u{1}pfel</Desc>").into_bytes();
+    let latin1 = latin1.into_iter().map(|byte| if byte == 1 { 0xc4 } else { byte }).collect();
+    let forms = [
+        with("</SttlmParams>", "<Desk xmlns='urn:example:desk'>7</Desk>"),
+        with("</SttlmParams>", "words"),
+        with("</SttlmParams>", "<Unclosed>"),
+        with("</FinInstrmId>", "<Desc>Smith & Sons</Desc>"),
+        with("</SctiesSttlmTxInstr>", &format!("{other}<Unknown/>")),
+        with("</SctiesSttlmTxInstr>", &"<SplmtryData/>".repeat(MAX_TAGS)),
+        with("</Document>", &" ".repeat(MAX_BYTES)),
+        with("<Document", "<!DOCTYPE Document>"),
+        with("<TradDtls>", &link("WITH", "OTHER")),
+        correction.replace("001.11", "001.08"),
+        correction.replace(NAMESPACE, "urn:example:"),
+    ];
+    for form in forms.map(String::into_bytes).into_iter().chain([latin1]) {
+        let refusal = Request::parse(&form).unwrap_err();
+        assert_eq!(refusal.subject, Some(Subject::Instruction("A-1".parse().unwrap())), "{refusal:?}");
+        assert_eq!(refusal.earlier, ["O&LD".parse().unwrap()], "{refusal:?}");
+        assert!(!refusal.is_cut_off, "{refusal:?}");
+    }
+    for form in [correction.replace("A-1", "Ä"), with("<Lnkgs>", "<TxId>A-2</TxId>")] {
+        let refusal = parse(&form).unwrap_err();
+        assert_eq!((refusal.subject, refusal.earlier.len()), (None, 1));
+    }
+    for kept in correction.find("<SttlmTpAnd").unwrap()..correction.trim_end().len() {
+        let refusal = parse(&correction[..kept]).unwrap_err();
+        assert!(refusal.is_cut_off && refusal.subject.is_some(), "{kept}");
+        assert!(refusal.has_unclear_link || refusal.earlier.len() == 1, "{kept}");
+    }
+    let request = CANCELLATION.replace("</SctiesTxCxlReq>", "words</SctiesTxCxlReq>");
+    assert_eq!(parse(&request).unwrap_err().subject, Some(parse(CANCELLATION).unwrap().subject()));
+}
+
 #[test]
 fn the_samples_say_what_they_seem_to() {
     let Ok(Request::Instruct(sale)) = parse(SALE) else { panic!() };
@@ -47,6 +95,11 @@ fn the_forms_in_which_programs_write_a_message_say_the_same() {
         before("</FinInstrmId>", "<Desc>Äpfel</Desc>"),
         before("<Pty1>", "<Dpstry><Id><AnyBIC>DTCYUS33</AnyBIC></Id></Dpstry>"),
         wrapped("<CpyDplct>DUPL</CpyDplct>"),
+        wrapped("<Rltd><CpyDplct>COPY</CpyDplct></Rltd>"),
+        format!("<Document xmlns='urn:example:bank'>{body}</Document>"),
+        supplemented("<Desk xmlns='urn:example:desk'>7<CpyDplct>COPY</CpyDplct></Desk>"),
+        supplemented("<Document xmlns='urn:example:desk'><Desk>7</Desk></Document>"),
+        supplemented(&body.replace("A-1", "A-2")),
     ] {
         assert_ne!(form, SALE);
         assert_eq!(parse(&form), parse(SALE), "{form}");

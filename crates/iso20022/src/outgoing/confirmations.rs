@@ -113,7 +113,8 @@ impl Source<'_> {
             return Ok(());
         };
         let &Self { client, member, timeout, .. } = self;
-        let numbers = client.notices_since(member, |it| it.time >= since, timeout).await?.numbers;
+        let span = client.agreed_notices_since(member, |block| block.time >= since, timeout).await;
+        let numbers = span?.numbers;
         let mut notices = client.notices(member, numbers.start);
         for _ in numbers {
             let certified = notices.next(timeout).await?;

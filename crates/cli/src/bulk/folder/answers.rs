@@ -29,6 +29,7 @@ pub(super) fn write(history: &History, out: &Path) -> Result<()> {
             && reason.text != MAY_BE_A_COPY
     };
     tell("refusals", messages.len(), history, out, |nth| match &messages[nth].decision {
+        _ if messages[nth].is_silent => None,
         Decision::Refused(reason) if !is_left_over(nth, reason) && reason.text != WAS_SENT => {
             Some(reason.clone())
         }

@@ -35,6 +35,9 @@ pub(crate) struct Message {
     /// It was refused, and has a link with a position, which may or may not be meant as a correction's.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(super) has_unclear_link: bool,
+    /// Its refusal is not advised.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(super) is_silent: bool,
     /// The `TxId`s that it corrects.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(super) links: Vec<Reference>,

@@ -61,6 +61,8 @@ impl Arrival {
             own_cash: None,
             refused_terms: None,
             has_unclear_link: self.has_unclear_link(),
+            // Its writer may not have finished, and a member that is told would send the trade anew.
+            is_silent: self.request.as_ref().is_err_and(|refusal| refusal.is_cut_off),
             links: self.links().into(),
             written: matches!(self.request, Ok(Request::Cancel(_))).then_some(self.written),
             gone_by: None,

@@ -96,6 +96,7 @@ impl<'a> Intents<'a> {
                     let request = Withdrawal { file, age: run, unchecked };
                     intents.thread_mut(reference).requests.push(request);
                 }
+                (None, _) => intents.hold_back(arrival.links(), file),
                 _ => {}
             }
         }
@@ -119,7 +120,8 @@ impl<'a> Intents<'a> {
                     self.thread_mut(reference).has_unclear_link |= message.has_unclear_link
                         || matches!(decision, Decision::Refused(it) if it.text.contains("PrcgPos"));
                 }
-                (None, _) | (_, Decision::Dropped) => {}
+                (None, _) => self.hold_back(&message.links, file),
+                (_, Decision::Dropped) => {}
                 (_, Decision::Refused(reason)) if reason.code == CONTRADICTS => {}
                 (Some(Subject::Cancellation(reference)), _) => {
                     let request = Withdrawal { file, age, unchecked: None };
@@ -147,6 +149,13 @@ impl<'a> Intents<'a> {
             self.threads[correction].originals.push(original);
             self.threads[original].corrections.push(correction);
             self.threads[original].corrected_in = Some(file);
+        }
+    }
+
+    /// For a correction whose own `TxId` cannot be read.
+    fn hold_back(&mut self, originals: &[Reference], file: &'a str) {
+        for &original in originals {
+            self.thread_mut(original).corrected_in = Some(file);
         }
     }
 
