@@ -613,6 +613,8 @@ The letters of these ids name the part that was being tested.
 | [FI113](fi113-mended-date-doubles-a-trade.md) | A correction doubled a trade that had been mended to an earlier date | fixed |
 | [FI114](fi114-old-note-rejects-a-settled-trade.md) | An old note had a settled trade advised as rejected | fixed |
 | [FI115](fi115-mended-date-that-lies-ahead.md) | An old journal trusts a settlement date that has been mended since | open |
+| [FI116](fi116-one-validator-hid-a-part.md) | One validator hid a part from a confirmation | fixed |
+| [W2](w2-refused-correction.md) | A refused correction let its original go | fixed |
 | [F10](f10-modules-share-a-count.md) | Tests of folders ran out of members if one process ran two of their modules | fixed |
 | [RE25](re25-locked-out-after-an-outage.md) | After an outage, a client that paid steadily never got through again | fixed |
 | [CL59](cl59-follower-goes-back.md) | Python's follower went back to its last transaction, and died if that was pruned | fixed |

@@ -91,7 +91,9 @@ impl Request {
         let options = ParsingOptions { allow_dtd: false, ..ParsingOptions::default() };
         let tree = Document::parse_with_options(&text, options).map_err(|error| {
             identified(Reason::other(match error {
-                roxmltree::Error::DtdDetected => "it has a DTD, which ISO 20022 does not allow".into(),
+                roxmltree::Error::DtdDetected => {
+                    "it has a DTD, which ISO 20022 does not allow".into()
+                }
                 error => format!("it is not well-formed XML: {error}"),
             }))
         })?;

@@ -67,7 +67,9 @@ pub(super) fn refusal(text: &str, reason: Reason) -> Refusal {
 impl Scan {
     fn enter(&mut self, name: &str) {
         let is_in_a_document = self.open.last().is_some_and(|(parent, _)| parent == "Document");
-        if self.body_depth.is_none() && is_in_a_document && [INSTRUCTION, CANCELLATION].contains(&name)
+        if self.body_depth.is_none()
+            && is_in_a_document
+            && [INSTRUCTION, CANCELLATION].contains(&name)
         {
             self.body_depth = Some(self.open.len());
         }

@@ -49,7 +49,11 @@ fn a_refused_correction_keeps_its_txid_and_its_links_whatever_is_wrong_with_the_
     ];
     for form in forms.map(String::into_bytes).into_iter().chain([latin1]) {
         let refusal = Request::parse(&form).unwrap_err();
-        assert_eq!(refusal.subject, Some(Subject::Instruction("A-1".parse().unwrap())), "{refusal:?}");
+        assert_eq!(
+            refusal.subject,
+            Some(Subject::Instruction("A-1".parse().unwrap())),
+            "{refusal:?}"
+        );
         assert_eq!(refusal.earlier, ["O&LD".parse().unwrap()], "{refusal:?}");
         assert!(!refusal.is_cut_off, "{refusal:?}");
     }
