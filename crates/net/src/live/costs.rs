@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use tallyrun_protocol::Urgency::{Bulk, Prompt};
 
-use super::datagram::{Header, Lack, Measures, Record, Report, Shard, Writer};
+use super::datagram::{Header, LONGEST_SHARD, Lack, Measures, Record, Report, Shard, Writer};
 use super::incoming::MOST_FRAMES;
 use super::parity::Shape;
 use super::{Channel, DATAGRAM_BYTES};
@@ -99,6 +99,28 @@ fn no_record_costs_much_more_than_its_bytes_and_no_peer_more_than_triples_what_i
         }
         // An honest peer is sent four shards for every three, since one is parity, and their headers.
         assert!(sent < 3 * 5_000 * OWN_BYTES * 7 / 5, "case {case}: {sent} bytes were sent");
+    }
+}
+
+/// A first shard is sent without its zeros, so a record of 14 bytes can stand for one of any length.
+#[test]
+fn a_first_shard_of_zeros_costs_little_whatever_length_it_names() {
+    for shard_bytes in [513, 1_169, 8_193, 65_529] {
+        let now = Instant::now();
+        let mut channel = Channel::new(LONGEST as usize, now);
+        let shape = Shape { length: 3 * u32::from(shard_bytes) + 1, shard_bytes };
+        let mut datagram = Writer::new(Header { stamp: 0, sent: 0 });
+        for parcel in 0..80 {
+            datagram.shard(&Shard { parcel, is_bulk: false, shape, index: 0, bytes: &[0] });
+        }
+        let datagram = datagram.finish();
+        let cost = allocation_counter::measure(|| {
+            let status = &mut LinkStatus::default();
+            let taken = channel.receive(&datagram, now, &mut Vec::new(), status);
+            assert!(taken.is_ok() || usize::from(shard_bytes) > LONGEST_SHARD);
+        });
+        let most = 110 * datagram.len() as u64;
+        assert!(cost.bytes_total <= most, "{shard_bytes}: {} bytes", cost.bytes_total);
     }
 }
 

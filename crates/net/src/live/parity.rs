@@ -51,7 +51,8 @@ impl Shape {
 
     /// A shape that a peer named, if an honest one could have chosen it.
     pub(crate) fn checked(length: u32, shard_bytes: u16) -> Option<Self> {
-        let data = (shard_bytes > 0).then(|| length.div_ceil(shard_bytes.into()))?;
+        let fits = (1..=LONGEST_SHARD).contains(&shard_bytes.into());
+        let data = fits.then(|| length.div_ceil(shard_bytes.into()))?;
         let is_cut = (2..MOST_SHARDS).contains(&data) && shard_bytes >= LEAST_SHARD_BYTES;
         (is_cut || length == u32::from(shard_bytes)).then_some(Self { length, shard_bytes })
     }
