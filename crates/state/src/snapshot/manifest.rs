@@ -29,7 +29,7 @@ impl Preface {
 }
 
 /// Its fields are the bytes of snapshot version 3.
-#[derive(Serialize, Deserialize)]
+#[derive(Serialize)]
 pub(super) struct Manifest {
     preface: Preface,
     pub accounts: accounts::Digests,
@@ -73,11 +73,21 @@ impl Manifest {
 
     /// The manifest in these bytes, if it is that of the checkpoint's state.
     pub(super) fn check(checkpoint: &Checkpoint, bytes: &[u8]) -> Option<Self> {
-        let (mut manifest, length) = codec::decode_start::<Self>(bytes).ok()?;
-        if length < bytes.len() {
-            let later = codec::decode(&bytes[length..]).ok();
-            manifest.later = later.filter(|later| *later != Later::default())?;
-        }
+        type Start = (Preface, accounts::Digests, seen::Digests, instructions::Digests);
+        let ((preface, accounts, seen, instructions), length) = codec::decode_start::<Start>(bytes)
+            .ok()
+            .filter(|(start, _)| start.0.is_of(checkpoint))?;
+        let rest = &bytes[length..];
+        // Decoded, a registry can take many times its bytes, so it gets none of the room for digests.
+        let room = (rest.len() as u64).min(preface.registry.max_bytes) as usize;
+        let (registry, length) = codec::decode_start(&rest[..room]).ok()?;
+        let rest = &rest[length..];
+        let (ancestry, length) = codec::decode_start(rest).ok()?;
+        let later = match &rest[length..] {
+            [] => Later::default(),
+            rest => codec::decode(rest).ok().filter(|later| *later != Later::default())?,
+        };
+        let manifest = Self { preface, accounts, seen, instructions, registry, ancestry, later };
         let Later { obligations, appointments } = &manifest.later;
         let sections =
             Sections { obligations: obligations.root(), appointments: appointments.root() };
@@ -88,9 +98,8 @@ impl Manifest {
             instructions: sections.fold_into(manifest.instructions.root()),
             seen: manifest.seen.root(),
         };
-        let is_true = summary.root() == checkpoint.state_root
-            && manifest.preface.is_of(checkpoint)
-            && manifest.ancestry.is_of(checkpoint);
+        let is_true =
+            summary.root() == checkpoint.state_root && manifest.ancestry.is_of(checkpoint);
         is_true.then_some(manifest)
     }
 

@@ -23,6 +23,23 @@ fn the_most_transactions_that_fit_an_envelope_each_get_an_outcome() {
 }
 
 #[test]
+fn a_false_manifest_takes_little_more_memory_than_its_bytes() {
+    const METERS: usize = 4 << 20;
+    let mut chain = Chain::new(20, 1);
+    let manifest = chain.state.snapshot().unwrap().into_chunks().next().unwrap();
+    // The registry begins with the governors and then their meters, each of which takes two bytes here.
+    let registry = codec::encode(chain.state.registry());
+    let start = manifest.windows(registry.len()).position(|bytes| bytes == registry).unwrap();
+    let meters = start + codec::encoded_len(&chain.genesis.governors);
+    let forged = [&manifest[..meters], &codec::encode(&METERS), &vec![0; 2 * METERS]].concat();
+    let checkpoint = chain.state.checkpoint();
+    assert!(Rebuild::vet_manifest(&checkpoint, &forged));
+    let check = || assert!(Rebuild::new(&chain.genesis, checkpoint, &forged).is_err());
+    let held = allocation_counter::measure(check).bytes_max;
+    assert!(held < 2 * forged.len() as u64, "{held} bytes for {}", forged.len());
+}
+
+#[test]
 fn a_change_to_one_asset_does_not_copy_or_hash_the_others() {
     let quotas = Quotas { assets: u64::MAX, ..Quotas::STANDARD };
     let mut chain = Chain::begin(Genesis { quotas, ..genesis(20) }, 1);
