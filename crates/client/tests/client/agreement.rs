@@ -203,6 +203,22 @@ async fn neither_a_second_address_nor_an_observer_seconds_a_validator() {
     }
 }
 
+/// A seat is only claimed. Two of six addresses are no more than a third, whatever seats they name.
+#[tokio::test(start_paused = true)]
+async fn a_liar_with_two_addresses_that_claims_two_seats_counts_once() {
+    let truth = Some(owed(0, Mark::Stopped));
+    let hosts = [0, 1, 1, 2, 3, 4].map(|seat| (seat, TOP));
+    let lists = |honest: Option<Vec<_>>| {
+        [vec![Some(vec![owed(0, Mark::None)]); 2], vec![honest; 4]].concat()
+    };
+    let error = first(&listing(&hosts, lists(None))).await.unwrap_err();
+    assert!(matches!(error, AgreementError::NotReached { answered: 2, .. }), "{error}");
+    // Whom it asks after its home is a matter of chance.
+    for _ in 0..20 {
+        assert_eq!(first(&listing(&hosts, lists(Some(Vec::from_iter(truth))))).await, Ok(truth));
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_client_with_too_few_addresses_is_told_so_and_one_with_just_enough_is_answered() {
     let lists = vec![Some(Vec::new()); 2];
