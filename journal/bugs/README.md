@@ -622,6 +622,9 @@ The letters of these ids name the part that was being tested.
 | [CL61](cl61-one-balancer-in-all-lines.md) | One balancer's URL in every line no longer failed over | **open, in part** |
 | [CL62](cl62-slow-executor-never-counts.md) | A validator that executes slowly never counted for the present height | fixed |
 | [CL63](cl63-slow-refusal-of-a-pin.md) | A forked worker repeated a PIN whose refusal came after its time limit | fixed |
+| [CL80](cl80-present-height-of-an-ended-committee.md) | The present height counted a quorum of a committee whose epoch had ended | fixed |
+| [LI30](li30-shard-of-any-length.md) | A record of 14 bytes made its receiver allocate 256 KiB | fixed |
+| [LI31](li31-manifest-grows-when-decoded.md) | A false manifest took twelve times its bytes once it was decoded | fixed |
 | [LI24](li24-dripped-recent-results.md) | A liar that alone holds recent results can keep the filling of gaps to itself | **open** |
 | [LI25](li25-sole-holder-with-many-holes.md) | History with over 16 holes, which only one peer holds, is filled in by the hour | **open** |
 | [RE26](re26-lead-that-is-cut-off-after-a-power-cut.md) | After a power cut, a call whose lead is cut off can take just over 5 s | **open** |

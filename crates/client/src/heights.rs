@@ -6,7 +6,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use tallyrun_protocol::{AccountId, Height, timing::BLOCK_INTERVAL_MS};
 use tokio::time::{sleep, timeout};
 
-use crate::{Client, Failure, ReadError, locks::Mutex, read::patience};
+use crate::{Client, Failure, Memory, ReadError, locks::Mutex, read::patience};
 
 impl Client {
     /// A certified height that is no lower than any which was certified before the call. A validator
@@ -82,7 +82,10 @@ impl Client {
     /// Ends once this validator, or any other, has proven a height that is no lower.
     async fn await_proof_of(&self, height: Height, validator: usize) -> Result<(), Failure> {
         let by_another = async {
-            while self.0.verifier.memory().height() < height {
+            // The end of an epoch proves its height, but not yet whose voices count after it.
+            let is_proven =
+                |memory: Memory| memory.height() >= height && memory.epochs().closing().is_none();
+            while !is_proven(self.0.verifier.memory()) {
                 sleep(Duration::from_millis(BLOCK_INTERVAL_MS)).await;
             }
         };

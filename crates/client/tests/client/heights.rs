@@ -5,8 +5,8 @@ use std::{sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use tallyrun_client::{Client, Verdict};
 use tallyrun_protocol::{
-    AccountId, CertifiedAccount, CertifiedBlock, Checkpoint, Envelope, EnvelopeResult, Genesis,
-    Height, Outcome, PartyId, Timestamp, ValidatorId,
+    AccountId, CertifiedAccount, CertifiedBlock, Checkpoint, Envelope, EnvelopeResult, Epoch,
+    EpochRecord, Genesis, Height, Identify, Outcome, PartyId, Timestamp, ValidatorId,
     api::{Fate, PendingInstruction, Receipt, Status, Whose},
     codec, development, results_tree,
 };
@@ -208,6 +208,40 @@ async fn the_present_height_is_not_below_a_block_that_may_have_been_certified() 
     stalled.present_height(AMPLE).await.unwrap_err();
     let beside_a_liar = client_where([Some(u64::MAX), Some(TOP), Some(TOP), Some(TOP)]);
     assert_eq!(beside_a_liar.present_height(AMPLE).await, Ok(Height(TOP)));
+}
+
+/// The first endorsed the last block of the epoch, and the second is further behind. Both are cut off from the
+/// next committee, which may have gone on without them. The third lies, and the fourth is silent.
+#[tokio::test(start_paused = true)]
+async fn the_present_height_takes_no_quorum_of_a_committee_whose_epoch_has_ended() {
+    let mut chain = Chain::new(&genesis());
+    (2..TOP).for_each(|_| chain.append(Vec::new()));
+    let next = EpochRecord { epoch: Epoch(1), ..chain.committee.record().clone() };
+    let before = chain.account(AccountId(0));
+    let end = Checkpoint {
+        height: Height(TOP),
+        next_epoch: Some(next.identify()),
+        ..*before.proof.checkpoint()
+    };
+    let closing = CertifiedAccount { proof: chain.certify(end, 3), ..before.clone() };
+    let answer = move |address: usize, path: &str| {
+        if address == 3 {
+            Answer::Never
+        } else if path == "/v1/status" {
+            let proposed = Height(if address == 1 { TOP - 1 } else { TOP });
+            let validator = ValidatorId(address as u16);
+            Answer::of(&Status { proposed, validator, ..status_of(&chain) })
+        } else if asked(path, "min_height") < TOP {
+            Answer::of(&before)
+        } else if address == 2 && asked(path, "min_height") == TOP {
+            Answer::of(&closing)
+        } else {
+            Answer::Never
+        }
+    };
+    let client = simulated::client(&genesis(), simulated::config(4, answer));
+    client.present_height(AMPLE).await.unwrap_err();
+    assert!(client.verifier().epochs().closing().is_some());
 }
 
 /// The first two answer from below that height unless they are asked for it, and the fourth is silent.
