@@ -279,6 +279,14 @@ fn describe_change(change: &Reconfiguration, assets: &Assets) -> String {
             format!("add {} to the validators, and remove {}", seats(add), seats(remove))
         }
         Reconfiguration::Expel { validator } => format!("expel seat {}", assets.seat(*validator)),
+        Reconfiguration::ChangeValidatorsLoweringF { add, remove, least_f } => format!(
+            "add {} to the validators, and remove {}, even if f falls to {least_f}",
+            seats(add),
+            seats(remove)
+        ),
+        Reconfiguration::ExpelLoweringF { validator, least_f } => {
+            format!("expel seat {}, even if f falls to {least_f}", assets.seat(*validator))
+        }
         Reconfiguration::SetParameters { parameters } => {
             format!("set the parameters to {}", describe_parameters(parameters))
         }

@@ -3,8 +3,8 @@
 use serde::Serialize;
 use tallyrun_client::Verdict;
 use tallyrun_protocol::{
-    Account, AccountId, Appointment, AssetId, CertifiedAccount, CertifiedResult, Digest, Envelope,
-    Height, Holding, Outcome, Timestamp, Transaction, api::Problem,
+    Account, AccountId, Appointment, AssetId, CertifiedAccount, CertifiedResult, ConsentRule,
+    Digest, Envelope, Height, Holding, Outcome, Timestamp, Transaction, api::Problem,
 };
 
 use crate::{
@@ -175,11 +175,17 @@ impl AccountReport {
     pub(crate) fn text(&self, assets: &Assets) -> String {
         let Self { id, height, account, certified } = self;
         let proof = format!("at height {height}, {}", witnesses(&certified.proof));
-        let Some(account @ Account { member, frozen, holdings, .. }) = account else {
+        let Some(account @ Account { member, frozen, needs_consent, holdings, .. }) = account
+        else {
             return format!("there is no account {id} {proof}");
         };
-        let frozen = if *frozen { ", frozen," } else { "" };
-        let mut lines = vec![format!("account {id} of {}{frozen} {proof}", assets.member(*member))];
+        let flags = match (frozen, needs_consent) {
+            (true, true) => ", frozen, deliveries need consent,",
+            (true, false) => ", frozen,",
+            (false, true) => ", deliveries need consent,",
+            (false, false) => "",
+        };
+        let mut lines = vec![format!("account {id} of {}{flags} {proof}", assets.member(*member))];
         lines.extend(holdings.iter().map(
             |&Holding { asset, amount }| match account.on_hold(asset) {
                 0 => format!("  {}", assets.show(asset, amount)),
@@ -218,6 +224,33 @@ pub(crate) fn describe(transaction: &Transaction, assets: &Assets) -> String {
         Book(ref booking) => clearing::describe_booking(booking, assets),
         Settle(ref set) => clearing::describe_set(set),
         Waive(ref waiver) => clearing::describe_waiver(waiver),
+        Withhold(ref withholding) => {
+            let verb = if withholding.on { "withhold" } else { "release" };
+            format!(
+                "{verb} obligation {} for {}",
+                withholding.obligation,
+                assets.member(withholding.member)
+            )
+        }
+        Turn(ref turn) => format!(
+            "take the turn after {} in the series {:?} of party {}, with a note of {} bytes",
+            turn.after,
+            turn.name,
+            turn.party,
+            turn.note.0.len()
+        ),
+        Once(ref once) => format!(
+            "only if party {} has not used the id {:?}, and no later than {}",
+            once.party,
+            once.id,
+            instructions::show_time(once.until)
+        ),
+        RequireConsent(ConsentRule { account, on: true }) => {
+            format!("let account {account} take only the deliveries that its member signs")
+        }
+        RequireConsent(ConsentRule { account, on: false }) => {
+            format!("let account {account} take deliveries from anybody")
+        }
         Appoint(appointment @ Appointment { member, venue, .. }) => {
             format!(
                 "let venue {venue} {} for member {member}",

@@ -105,11 +105,13 @@ fn changes_of_seats(transaction: &Transaction) -> Vec<(ValidatorId, SeatStatus)>
     use Reconfiguration::*;
     let Some(Decision::Reconfigure { change }) = transaction.decision() else { return Vec::new() };
     match change {
-        ChangeValidators { add, remove } => {
+        ChangeValidators { add, remove } | ChangeValidatorsLoweringF { add, remove, .. } => {
             let added = add.iter().map(|&id| (id, SeatStatus::Voting));
             added.chain(remove.iter().map(|&id| (id, SeatStatus::Observing))).collect()
         }
-        Expel { validator } => vec![(*validator, SeatStatus::Vacant)],
+        Expel { validator } | ExpelLoweringF { validator, .. } => {
+            vec![(*validator, SeatStatus::Vacant)]
+        }
         AdmitObserver { .. } | SetParameters { .. } | RaiseProtocol { .. } | SetClock { .. } => {
             Vec::new()
         }

@@ -21,6 +21,7 @@ const ACCOUNTS_AT_ONCE: usize = 64;
 #[serde(rename_all = "snake_case")]
 pub enum FailReason {
     Stopped,
+    Withheld,
     Suspended,
     Frozen,
     LacksSecurities,
@@ -78,6 +79,7 @@ fn reasons(
         let is_suspended = parties.get(side.member.0 as usize).is_some_and(|party| party.suspended);
         let blocks = [
             (FailReason::Stopped, side.mark == Mark::Stopped),
+            (FailReason::Withheld, side.withheld),
             (FailReason::Suspended, is_suspended),
             (FailReason::Frozen, account(side).frozen),
         ];

@@ -100,6 +100,7 @@ impl LinkedGroup {
                 }
             },
             Propose { .. } | Approve { .. } => self.has_motion = true,
+            Turn(_) | Once(_) | Withhold(_) | RequireConsent(_) => {}
             OpenAccount { .. } | Freeze { .. } | Unfreeze { .. } | Appoint(_) => {}
             CreateAsset { .. } | RotateKey { .. } | SetRecoveryKey { .. } => {}
             GrantMandate { .. } | RevokeMandate { .. } | Withdraw { .. } => {}

@@ -4,7 +4,8 @@ use std::slice;
 
 use bytes::Bytes;
 use tallyrun_protocol::{
-    CertifiedAccount, CertifiedAssets, CertifiedNotice, CheckpointProof, ProofError,
+    CertifiedAccount, CertifiedAssets, CertifiedGuard, CertifiedNotice, CheckpointProof,
+    ProofError,
     api::{Fate, NOTICES_PAGE_BYTES, Status, group::MAX_FATE_BYTES},
 };
 
@@ -76,6 +77,12 @@ impl Reply for Fate {
 }
 
 impl Reply for CertifiedAccount {
+    async fn verify(&mut self, verifier: &Verifier) -> Result<(), Unverified> {
+        Ok(verifier.verify(slice::from_mut(self)).await?)
+    }
+}
+
+impl Reply for CertifiedGuard {
     async fn verify(&mut self, verifier: &Verifier) -> Result<(), Unverified> {
         Ok(verifier.verify(slice::from_mut(self)).await?)
     }

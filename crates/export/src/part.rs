@@ -105,6 +105,12 @@ impl Part {
             }
             Settle(_) => with_events.contains(&row.index),
             Waive(waiver) => waiver.member == self.member || with_events.contains(&row.index),
+            Withhold(withholding) => {
+                withholding.member == self.member || with_events.contains(&row.index)
+            }
+            Turn(turn) => turn.party == self.member,
+            Once(once) => once.party == self.member,
+            RequireConsent(rule) => self.accounts.contains(&rule.account),
             Appoint(appointment) => appointment.member == self.member,
             Cancel(it) => [it.member, it.counterparty].contains(&self.member),
             Freeze { account } | Unfreeze { account } => self.accounts.contains(account),
@@ -171,7 +177,11 @@ impl Part {
             | DeclareProtocol { .. }
             | Settle(_)
             | Waive(_)
-            | Appoint(_) => false,
+            | Appoint(_)
+            | Turn(_)
+            | Once(_)
+            | Withhold(_)
+            | RequireConsent(_) => false,
         }
     }
 

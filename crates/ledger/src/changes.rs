@@ -7,7 +7,7 @@ use crate::meter::Meter;
 use crate::movement::require;
 use crate::party::PartyRecord;
 use crate::succession::Succession;
-use crate::{Books, Holder, Registry};
+use crate::{Books, Holder, Registry, Standing};
 
 /// What a transaction that did not fail came to.
 #[derive(Clone, Copy)]
@@ -34,8 +34,8 @@ pub(crate) struct Changes(Vec<Change>);
 
 enum Change {
     OpenedAccount,
-    /// With whether it was frozen before.
-    Frozen(AccountId, bool),
+    /// With what it was before.
+    Standing(AccountId, Standing),
     /// With what takes it back.
     InRegistry(Box<dyn FnOnce(&mut Registry)>),
 }
@@ -49,7 +49,7 @@ impl Changes {
         for change in self.0.into_iter().rev() {
             match change {
                 Change::OpenedAccount => books.unopen_account(),
-                Change::Frozen(account, frozen) => books.set_frozen(account, frozen),
+                Change::Standing(account, standing) => books.set_standing(account, standing),
                 Change::InRegistry(undo) => undo(books.registry_mut()),
             }
         }
@@ -62,10 +62,15 @@ impl Changes {
         self.on_undo(move |registry| registry.record_mut(member).accounts -= 1);
     }
 
-    pub(crate) fn set_frozen(&mut self, books: &mut impl Books, account: AccountId, frozen: bool) {
+    pub(crate) fn set_standing(
+        &mut self,
+        books: &mut impl Books,
+        account: AccountId,
+        standing: Standing,
+    ) {
         let before = books.standing(account).expect("the rule found the account");
-        books.set_frozen(account, frozen);
-        self.0.push(Change::Frozen(account, before.frozen));
+        books.set_standing(account, standing);
+        self.0.push(Change::Standing(account, before));
     }
 
     pub(crate) fn push_asset(&mut self, registry: &mut Registry, asset: Asset) {

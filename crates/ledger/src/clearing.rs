@@ -2,7 +2,7 @@
 //!
 //! Transactions see the obligations as they were before the block, so none depends on another through
 //! them. All that a block names are looked up at once, in parallel, before it runs. Its transactions
-//! then touch only counters (`book`, `settle` and `waive`), and what they change is recorded afterwards
+//! then touch only counters (`book`, `settle`, `waive` and `withhold`), and what they change is recorded afterwards
 //! (`record`). No balance is read, so credits stay blind and a clearing house's account costs what a
 //! market account does.
 
@@ -12,6 +12,7 @@ mod record;
 mod registry;
 mod settle;
 mod waive;
+mod withhold;
 
 use tallyrun_executor::{Team, View};
 use tallyrun_protocol::{Digest, Outcome, PublicKey, Timestamp, Transaction};
@@ -27,7 +28,7 @@ const LEAST_PIECE: usize = 1;
 /// How many obligations are asked of memory at once.
 const STRIDE: usize = 32;
 
-/// A `book`, a `settle` or a `waive`, at its place in the block.
+/// A `book`, a `settle`, a `waive` or a `withhold`, at its place in the block.
 #[derive(Clone, Copy)]
 pub(crate) struct Step<'a> {
     pub transaction: &'a Transaction,
@@ -40,7 +41,13 @@ pub(crate) struct Step<'a> {
 
 #[inline]
 pub(crate) fn is_step(transaction: &Transaction) -> bool {
-    matches!(transaction, Transaction::Book(_) | Transaction::Settle(_) | Transaction::Waive(_))
+    matches!(
+        transaction,
+        Transaction::Book(_)
+            | Transaction::Settle(_)
+            | Transaction::Waive(_)
+            | Transaction::Withhold(_)
+    )
 }
 
 /// About how many payments take as long as these steps.
@@ -55,6 +62,7 @@ enum Prepared<'a> {
     Book(book::Prepared<'a>),
     Settle(settle::Prepared),
     Waive(waive::Prepared<'a>),
+    Withhold(withhold::Prepared<'a>),
 }
 
 /// What a block's steps found before it ran.
@@ -98,6 +106,7 @@ impl<'a> Clearing<'a> {
             Prepared::Book(book) => book.run(view, self.now, signers, position),
             Prepared::Settle(settle) => settle.run(view, &self.contested, signers, position),
             Prepared::Waive(waive) => waive.run(view, &self.contested, signers, position),
+            Prepared::Withhold(withhold) => withhold.run(view, &self.contested, signers, position),
         }
     }
 }
@@ -110,6 +119,8 @@ fn prepare<'a>(books: &impl Books, steps: &[Step<'a>]) -> Vec<Prepared<'a>> {
             Prepared::Settle(settle::Prepared::new(books, set))
         } else if let Transaction::Waive(waiver) = step.transaction {
             Prepared::Waive(waive::Prepared::new(books, waiver))
+        } else if let Transaction::Withhold(withholding) = step.transaction {
+            Prepared::Withhold(withhold::Prepared::new(books, withholding))
         } else {
             unreachable!("nothing else is a step")
         }
@@ -117,7 +128,7 @@ fn prepare<'a>(books: &impl Books, steps: &[Step<'a>]) -> Vec<Prepared<'a>> {
     let mut prepared = Vec::from_iter(steps.iter().map(prepare_one));
     let mut bookings = Vec::from_iter(prepared.iter_mut().filter_map(|step| match step {
         Prepared::Book(book) => Some(book),
-        Prepared::Settle(_) | Prepared::Waive(_) => None,
+        Prepared::Settle(_) | Prepared::Waive(_) | Prepared::Withhold(_) => None,
     }));
     for stride in bookings.chunks_mut(STRIDE) {
         books.prefetch_owed(stride.iter().map(|book| &book.net));
@@ -126,7 +137,7 @@ fn prepare<'a>(books: &impl Books, steps: &[Step<'a>]) -> Vec<Prepared<'a>> {
     prepared
 }
 
-/// The obligations that more than one `settle` or `waive` names. Each of their sides has a scratch
+/// The obligations that more than one step other than a `book` names. Each of their sides has a scratch
 /// counter of 1, which the first to succeed takes. The map is only ever searched, so its order cannot matter.
 struct Contested(foldhash::HashMap<Digest, [Balance; 2]>);
 
@@ -144,6 +155,7 @@ impl Contested {
                 Prepared::Book(_) => {}
                 Prepared::Settle(settle) => settle.legs.iter().for_each(|leg| name(leg.id)),
                 Prepared::Waive(waive) => name(waive.waiver.obligation),
+                Prepared::Withhold(withhold) => name(withhold.withholding.obligation),
             }
         }
         Self(counters)

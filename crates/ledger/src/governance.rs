@@ -105,7 +105,8 @@ fn check(registry: &Registry, decision: &Decision, now: Timestamp) -> Result<(),
     match *decision {
         Decision::AdmitParty { name, key, .. } => {
             require(!registry.knows(&key.key), Outcome::KeyInUse)?;
-            require(!registry.has_party_named(name), Outcome::NameInUse)
+            require(!registry.has_party_named(name), Outcome::NameInUse)?;
+            require(!name.is_numeric() || registry.epoch().protocol < 3, Outcome::NumericName)
         }
         Decision::Reconfigure { ref change } => {
             reconfiguration::reconfigured(registry, change, now).map(drop)

@@ -52,7 +52,11 @@ pub(crate) fn unasked_delivery(transaction: &Transaction) -> Option<Leg> {
         | Book(_)
         | Waive(_)
         | Appoint(_)
-        | InstructDated(_) => return None,
+        | InstructDated(_)
+        | Turn(_)
+        | Once(_)
+        | Withhold(_)
+        | RequireConsent(_) => return None,
     };
     Some(legs.delivery).filter(|leg| leg.asset != AssetId::CASH)
 }

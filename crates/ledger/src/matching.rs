@@ -62,7 +62,11 @@ impl<'a> Request<'a> {
             | Transaction::Book(_)
             | Transaction::Settle(_)
             | Transaction::Waive(_)
-            | Transaction::Appoint(_) => None,
+            | Transaction::Appoint(_)
+            | Transaction::Turn(_)
+            | Transaction::Once(_)
+            | Transaction::Withhold(_)
+            | Transaction::RequireConsent(_) => None,
         }
     }
 

@@ -9,6 +9,7 @@ use tallyrun_protocol::{
 };
 
 use crate::clearing::Clearing;
+use crate::guards::Refusal;
 use crate::mandate;
 use crate::matching::Matching;
 use crate::movement::{Failure, debit, deliver, require};
@@ -21,6 +22,8 @@ pub(crate) struct Source<'a> {
     /// It is set once all groups have been found, and before any runs.
     pub prepared: &'a OnceLock<(Matching<'a>, Clearing<'a>)>,
     pub swept: &'a Swept,
+    /// The groups that its guards keep from running.
+    pub refusals: &'a [Refusal],
     /// The index in the block of the envelope's first transaction.
     pub first_index: u32,
 }
@@ -58,7 +61,10 @@ pub(crate) fn is_payment(transaction: &Transaction) -> bool {
         | Book(_)
         | Settle(_)
         | Waive(_)
-        | InstructDated(_) => true,
+        | InstructDated(_)
+        | Turn(_)
+        | Once(_)
+        | Withhold(_) => true,
         OpenAccount { .. }
         | Freeze { .. }
         | Unfreeze { .. }
@@ -74,7 +80,8 @@ pub(crate) fn is_payment(transaction: &Transaction) -> bool {
         | SetRecoveryKey { .. }
         | ReplaceCredentials { .. }
         | DeclareProtocol { .. }
-        | Appoint(_) => false,
+        | Appoint(_)
+        | RequireConsent(_) => false,
     }
 }
 
@@ -137,7 +144,7 @@ fn pay<B: Books, V: View<B, Failure>>(
             let step = matching.step(group.source.first_index + u32::from(position));
             instruction::run(view, matching, step, signers)
         }
-        Book(_) | Settle(_) | Waive(_) => {
+        Book(_) | Settle(_) | Waive(_) | Withhold(_) => {
             let (_, clearing) =
                 group.source.prepared.get().expect("it is set before any group runs");
             clearing.run(view, group.source.first_index + u32::from(position), signers)
@@ -159,7 +166,10 @@ fn pay<B: Books, V: View<B, Failure>>(
         | SetRecoveryKey { .. }
         | ReplaceCredentials { .. }
         | DeclareProtocol { .. }
-        | Appoint(_) => Ok(()),
+        | Appoint(_)
+        | RequireConsent(_) => Ok(()),
+        // These were decided before any group ran.
+        Turn(_) | Once(_) => Ok(()),
     }
 }
 
@@ -223,6 +233,11 @@ fn check_transfer(
 ) -> Result<PartyId, Outcome> {
     let (from, to) = find(books, from, to, asset)?;
     books.registry().consent(from.member, signers)?;
+    if to.needs_consent && asset != AssetId::CASH {
+        let receiver = books.registry().record(to.member);
+        require(signers.contains(&receiver.key), Outcome::NoConsent)?;
+        require(!receiver.suspended, Outcome::Suspended)?;
+    }
     require(!from.frozen && !to.frozen, Outcome::Frozen).map(|()| from.member)
 }
 

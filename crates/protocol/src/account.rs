@@ -1,7 +1,7 @@
 //! An account as a reader sees it, and the proof of it.
 
 use schemars::JsonSchema;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::{
     AccountId, AssetId, Certified, Checkpoint, CheckpointProof, Digest, Height, PartyId,
@@ -17,10 +17,24 @@ pub struct Holding {
     pub amount: u64,
 }
 
+/// Sets or clears an account's [`needs_consent`](Account::needs_consent).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ConsentRule {
+    pub account: AccountId,
+    pub on: bool,
+}
+
+// The derived functions give the JSON form. The canonical one is below.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(remote = "Self")]
+#[schemars(rename = "Account")]
 pub struct Account {
     pub member: PartyId,
     pub frozen: bool,
+    /// Whether a transfer or a sweep into it, of any asset but 0, needs its member's signature too.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub needs_consent: bool,
     /// All that it owns, by rising asset and without empty ones.
     pub holdings: Vec<Holding>,
     /// The part of that which is held for pending instructions, in the same form.
@@ -40,6 +54,31 @@ impl Account {
     /// What it can spend.
     pub fn available(&self, asset: AssetId) -> u64 {
         self.balance(asset).saturating_sub(self.on_hold(asset))
+    }
+}
+
+impl Serialize for Account {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        if to.is_human_readable() {
+            return Self::serialize(self, to);
+        }
+        let flags = record::flags(self.frozen, self.needs_consent);
+        (self.member, flags, &self.holdings, &self.held).serialize(to)
+    }
+}
+
+impl<'de> Deserialize<'de> for Account {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        if from.is_human_readable() {
+            return Self::deserialize(from);
+        }
+        let (member, flags, holdings, held): (_, u8, _, _) = Deserialize::deserialize(from)?;
+        if flags > record::FROZEN | record::NEEDS_CONSENT {
+            return Err(de::Error::custom("the account has an unknown flag"));
+        }
+        let frozen = flags & record::FROZEN != 0;
+        let needs_consent = flags & record::NEEDS_CONSENT != 0;
+        Ok(Self { member, frozen, needs_consent, holdings, held })
     }
 }
 

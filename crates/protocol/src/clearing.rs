@@ -118,6 +118,15 @@ impl From<NewMark> for Mark {
     }
 }
 
+/// Sets or clears the flag on a member's side of an obligation. While either side has it, nothing settles.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Withholding {
+    pub member: PartyId,
+    pub obligation: Digest,
+    pub on: bool,
+}
+
 /// What a mandated venue may do about a member's obligations. It ends with the mandate.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]

@@ -41,7 +41,7 @@ pub enum Change {
     Due,
     /// All or part of it has moved.
     Settled,
-    /// A side's mark has changed, and it stays.
+    /// A side's mark or flag has changed, and it stays.
     Marked,
     /// It has ended with both sides' marks.
     Waived,

@@ -39,6 +39,7 @@ impl Transaction {
             | Self::Waive(_)
             | Self::Appoint(_)
             | Self::InstructDated(_) => 2,
+            Self::Turn(_) | Self::Once(_) | Self::Withhold(_) | Self::RequireConsent(_) => 3,
             Self::Propose { decision } | Self::Approve { decision, .. } => {
                 decision.first_protocol()
             }
@@ -74,6 +75,7 @@ impl Reconfiguration {
             | Self::SetParameters { .. }
             | Self::RaiseProtocol { .. }
             | Self::SetClock { .. } => 1,
+            Self::ChangeValidatorsLoweringF { .. } | Self::ExpelLoweringF { .. } => 3,
         }
     }
 }

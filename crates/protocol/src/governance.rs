@@ -78,10 +78,13 @@ impl Decision {
                 AdmitObserver { name, credentials } => {
                     vec![Subject::Name(name), Subject::Key(credentials.identity.key)]
                 }
-                ChangeValidators { add, remove } => {
+                ChangeValidators { add, remove }
+                | ChangeValidatorsLoweringF { add, remove, .. } => {
                     add.iter().chain(remove).copied().map(Subject::Seat).collect()
                 }
-                Expel { validator } => vec![Subject::Seat(*validator)],
+                Expel { validator } | ExpelLoweringF { validator, .. } => {
+                    vec![Subject::Seat(*validator)]
+                }
                 SetParameters { .. } => vec![Subject::Parameters],
                 RaiseProtocol { .. } => vec![Subject::Protocol],
                 SetClock { .. } => vec![Subject::Clock],

@@ -85,6 +85,9 @@ impl Transaction {
             | Self::Waive(_)
             | Self::Appoint(_)
             | Self::InstructDated(_) => return None,
+            Self::Turn(_) | Self::Once(_) | Self::Withhold(_) | Self::RequireConsent(_) => {
+                return None;
+            }
         };
         let pay = |cash| Leg { from: to, to: from, asset: AssetId::CASH, amount: Units(cash) };
         Some(Legs { delivery: Leg { from, to, asset, amount }, payment: cash.map(pay) })

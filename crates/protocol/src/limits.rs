@@ -7,7 +7,8 @@
 
 use crate::{
     BatchBody, Credentials, Envelope, EpochRecord, Genesis, Instruction, Motion, Notice,
-    Obligation, Parameters, Reconfiguration, SettlementSet, Timestamp, Transaction,
+    Obligation, Once, Parameters, Reconfiguration, Series, SettlementSet, Timestamp, Transaction,
+    Turn,
 };
 
 impl Envelope {
@@ -61,6 +62,23 @@ impl Obligation {
     pub const MOST_PARTS: u128 = 100;
     /// A part whose cash is rounded moves at least so much of it. The two bound what rounding can gain.
     pub const LEAST_ROUNDED_CASH: u128 = 1_000;
+}
+
+impl Turn {
+    /// Half an envelope, so that the longest note leaves room for what it speaks of.
+    pub const MAX_NOTE_BYTES: usize = 128 << 10;
+}
+
+impl Series {
+    /// What a series counts against its party's quota of accounts.
+    pub const ACCOUNTS: u64 = 3;
+}
+
+impl Once {
+    /// How far ahead `until` can be.
+    pub const MAX_AHEAD_MS: u64 = Instruction::MAX_REMEMBERED_MS;
+    /// A block begins by forgetting this many ids whose dates have passed. The rest wait.
+    pub const REMOVALS_PER_BLOCK: usize = 16_384;
 }
 
 impl SettlementSet {

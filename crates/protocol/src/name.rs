@@ -21,6 +21,11 @@ impl PartyName {
     pub fn as_str(&self) -> &str {
         self.0.as_str()
     }
+
+    /// Such a name could be taken for an id, so no new party may have one.
+    pub fn is_numeric(&self) -> bool {
+        self.0.as_bytes().iter().all(u8::is_ascii_digit)
+    }
 }
 
 impl TryFrom<Text<1, 64>> for PartyName {

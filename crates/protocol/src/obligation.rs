@@ -3,7 +3,7 @@
 use std::{fmt, str::FromStr};
 
 use schemars::JsonSchema;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::json::{Count, SignedDecimal};
 use crate::{AccountId, AssetId, Digest, Height, PartyId, Timestamp, TradeId};
@@ -36,11 +36,44 @@ pub struct Obligation {
 }
 
 /// One side of an obligation.
+// The derived functions give the JSON form. The canonical one is below.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(remote = "Self")]
+#[schemars(rename = "Obligor")]
 pub struct Obligor {
     pub account: AccountId,
     pub member: PartyId,
     pub mark: Mark,
+    /// Whether the member keeps the obligation from settling.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub withheld: bool,
+}
+
+impl Obligor {
+    /// It has no mark, and is not withheld.
+    pub fn new(account: AccountId, member: PartyId) -> Self {
+        Self { account, member, mark: Mark::None, withheld: false }
+    }
+}
+
+impl Serialize for Obligor {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        if to.is_human_readable() {
+            return Self::serialize(self, to);
+        }
+        (self.account, self.member, self.mark.byte_with(self.withheld)).serialize(to)
+    }
+}
+
+impl<'de> Deserialize<'de> for Obligor {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        if from.is_human_readable() {
+            return Self::deserialize(from);
+        }
+        let (account, member, byte) = Deserialize::deserialize(from)?;
+        let (mark, withheld) = Mark::from_byte(byte).map_err(de::Error::custom)?;
+        Ok(Self { account, member, mark, withheld })
+    }
 }
 
 /// An obligation ends when both of its sides have one.
@@ -53,6 +86,23 @@ pub enum Mark {
     Waived,
     /// The member gives it up, and refuses to settle it or to add to it.
     Stopped,
+}
+
+/// A side's mark and its flag share one byte, so a side that is not withheld has the bytes of protocol 2.
+impl Mark {
+    const WITHHELD: u8 = 4;
+
+    #[inline]
+    pub fn byte_with(self, withheld: bool) -> u8 {
+        self as u8 + u8::from(withheld) * Self::WITHHELD
+    }
+
+    /// With whether the side is withheld.
+    pub fn from_byte(byte: u8) -> Result<(Self, bool), &'static str> {
+        let marks = [Self::None, Self::Waived, Self::Stopped];
+        let mark = marks.get(usize::from(byte & !Self::WITHHELD)).ok_or("an unknown mark")?;
+        Ok((*mark, byte & Self::WITHHELD != 0))
+    }
 }
 
 /// A quantity and its cash, with the signs of an [`Obligation`]'s.
@@ -86,6 +136,10 @@ impl Obligation {
 
     pub fn sides(&self) -> [Obligor; 2] {
         [self.low, self.high]
+    }
+
+    pub fn is_withheld(&self) -> bool {
+        self.low.withheld || self.high.withheld
     }
 
     pub fn remaining(&self) -> Amounts {

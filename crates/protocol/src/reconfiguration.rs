@@ -27,6 +27,10 @@ pub enum Reconfiguration {
         #[serde(with = "Count")]
         ahead_ms: u64,
     },
+    /// As `ChangeValidators`, but f may fall as far as `least_f`.
+    ChangeValidatorsLoweringF { add: Vec<ValidatorId>, remove: Vec<ValidatorId>, least_f: u16 },
+    /// As `Expel`, but f may fall as far as `least_f`.
+    ExpelLoweringF { validator: ValidatorId, least_f: u16 },
 }
 
 /// A validator's public keys with their proofs of possession, and where it can be reached.
@@ -43,6 +47,15 @@ pub struct Credentials {
 }
 
 impl Reconfiguration {
+    /// How far it lets f fall, if at all.
+    pub fn least_f(&self) -> Option<usize> {
+        match *self {
+            Self::ChangeValidatorsLoweringF { least_f, .. }
+            | Self::ExpelLoweringF { least_f, .. } => Some(least_f.into()),
+            _ => None,
+        }
+    }
+
     pub(crate) fn check(&self) -> Result<(), Malformed> {
         match self {
             Self::AdmitObserver { name, .. } if !is_word(name, Self::MAX_NAME_BYTES) => {
@@ -51,13 +64,15 @@ impl Reconfiguration {
             Self::AdmitObserver { credentials, .. } => {
                 credentials.address.as_ref().ok_or(Malformed::Address).and(credentials.check())
             }
-            Self::ChangeValidators { add, remove } => {
+            Self::ChangeValidators { add, remove }
+            | Self::ChangeValidatorsLoweringF { add, remove, .. } => {
                 let mut named = [&add[..], remove].concat();
                 named.sort_unstable();
                 let distinct = !named.is_empty() && named.is_sorted_by(|a, b| a < b);
                 distinct.then_some(()).ok_or(Malformed::Validators)
             }
             Self::Expel { .. }
+            | Self::ExpelLoweringF { .. }
             | Self::SetParameters { .. }
             | Self::RaiseProtocol { .. }
             | Self::SetClock { .. } => Ok(()),

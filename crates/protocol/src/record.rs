@@ -5,7 +5,7 @@
 //! | Bytes  | Up to four securities             | More than four      |
 //! |--------|-----------------------------------|---------------------|
 //! | 0..4   | the member                        | the same            |
-//! | 4      | 1 if frozen                       | the same            |
+//! | 4      | 1 if frozen, 2 if consent needed  | the same            |
 //! | 5      | how many securities               | 255                 |
 //! | 8..16  | cash                              | the same            |
 //! | 16..64 | a 12-byte slot for each, in order | their digest, first |
@@ -31,10 +31,18 @@ pub const BRANCHES: usize = 8;
 /// Marks a slot as what is held of an asset.
 pub const HELD: u32 = 1 << 31;
 
-pub const FROZEN_AT: usize = 4;
+pub const FLAGS_AT: usize = 4;
 pub const COUNT_AT: usize = 5;
 pub const CASH_AT: usize = 8;
 pub const SECURITIES_AT: usize = 16;
+
+pub const FROZEN: u8 = 1;
+pub const NEEDS_CONSENT: u8 = 2;
+
+#[inline]
+pub fn flags(frozen: bool, needs_consent: bool) -> u8 {
+    u8::from(frozen) * FROZEN + u8::from(needs_consent) * NEEDS_CONSENT
+}
 
 byte_array!(Record, 64);
 
@@ -59,8 +67,8 @@ impl Record {
         let slots = Vec::from_iter(available.filter(|it| amount_in(it) > 0).chain(on_hold));
 
         let mut bytes = [0; 64];
-        bytes[..FROZEN_AT].copy_from_slice(&u32::try_from(account.member.0).ok()?.to_le_bytes());
-        bytes[FROZEN_AT] = account.frozen.into();
+        bytes[..FLAGS_AT].copy_from_slice(&u32::try_from(account.member.0).ok()?.to_le_bytes());
+        bytes[FLAGS_AT] = flags(account.frozen, account.needs_consent);
         bytes[CASH_AT..SECURITIES_AT]
             .copy_from_slice(&account.available(AssetId::CASH).to_le_bytes());
         if slots.len() <= INLINE {

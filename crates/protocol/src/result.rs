@@ -101,6 +101,24 @@ pub enum Outcome {
     NoMandate,
     /// The waiver was to be the last, but the other side of the obligation has no mark.
     NotMarked,
+    /// The series has another head than the turn names, so nothing of the envelope ran.
+    OutOfTurn,
+    /// The party has already used that id for these very entries. The id's record has their outcome.
+    Repeated,
+    /// The party has already used that id for other entries, or with another date.
+    IdInUse,
+    /// A member withholds the obligation.
+    Withheld,
+    /// The member withholds the obligation already.
+    AlreadyWithheld,
+    /// The member does not withhold the obligation that it would release.
+    NotWithheld,
+    /// The receiving account takes only the deliveries that its member signs.
+    NoConsent,
+    /// Fewer validators could fail in the next epoch, and the decision does not accept so few.
+    LowersF,
+    /// A new party's name has only digits, so it could be taken for an id.
+    NumericName,
 }
 
 impl Outcome {
@@ -123,7 +141,8 @@ pub struct EnvelopeResult {
     pub envelope: Digest,
     pub first_index: u32,
     pub outcomes: Vec<Outcome>,
-    /// The id of each account, asset, party, motion or seat that a transaction created, in order.
+    /// The id of each account, asset, party, motion or seat that a transaction created, in order. A turn
+    /// that ran has the height of the turn before it here, or 0.
     pub created: Vec<u64>,
     /// What each settled sweep moved, in order. With this a block tells all its movements to a reader
     /// that knows no balance.

@@ -4,9 +4,10 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, Appointment, AssetId, Booking, Cancellation, Credentials, Dated, DatedInstruction,
-    Decision, Instruction, KeyUse, Malformed, MandateLimits, MotionId, Outcome, PartyId, ProvenKey,
-    Reconfiguration, SettlementSet, Symbol, ValidatorId, Waiver, codec, json::Decimal,
+    AccountId, Appointment, AssetId, Booking, Cancellation, ConsentRule, Credentials, Dated,
+    DatedInstruction, Decision, Instruction, KeyUse, Malformed, MandateLimits, MotionId, Once,
+    Outcome, PartyId, ProvenKey, Reconfiguration, SettlementSet, Symbol, Turn, ValidatorId, Waiver,
+    Withholding, codec, json::Decimal,
 };
 
 /// What is large and rare is boxed, because every trade takes the room of the largest variant.
@@ -139,6 +140,30 @@ pub enum Transaction {
         #[schemars(with = "DatedInstruction")]
         Box<DatedInstruction>,
     ),
+    /// Makes the envelope the next of a series. It is the first entry, and is linked to nothing.
+    Turn(
+        #[serde(with = "codec::sized")]
+        #[schemars(with = "Turn")]
+        Box<Turn>,
+    ),
+    /// Lets the linked group that it heads run only if its id is unused.
+    Once(
+        #[serde(with = "codec::sized")]
+        #[schemars(with = "Once")]
+        Box<Once>,
+    ),
+    /// Keeps an obligation from settling, or releases it.
+    Withhold(
+        #[serde(with = "codec::sized")]
+        #[schemars(with = "Withholding")]
+        Box<Withholding>,
+    ),
+    /// Makes an account refuse the deliveries that its member has not signed, or take them again.
+    RequireConsent(
+        #[serde(with = "codec::sized")]
+        #[schemars(with = "ConsentRule")]
+        ConsentRule,
+    ),
 }
 
 impl Transaction {
@@ -164,6 +189,7 @@ impl Transaction {
             InstructDated(ref instruction) => instruction.check(),
             Book(ref booking) => booking.check(),
             Settle(ref set) => set.check(),
+            Turn(ref turn) => turn.check(),
             CreateAsset { decimals, .. } if decimals > Self::MAX_DECIMALS => {
                 Err(Malformed::Decimals)
             }
@@ -189,7 +215,10 @@ impl Transaction {
             | SetRecoveryKey { .. }
             | DeclareProtocol { .. }
             | Waive(_)
-            | Appoint(_) => Ok(()),
+            | Appoint(_)
+            | Once(_)
+            | Withhold(_)
+            | RequireConsent(_) => Ok(()),
         }
     }
 
@@ -229,7 +258,7 @@ impl Transaction {
     }
 
     /// Whether, with this outcome, it has an id among its envelope's
-    /// [`created`](crate::EnvelopeResult::created).
+    /// [`created`](crate::EnvelopeResult::created). That of a turn is the height of the turn before.
     pub fn creates_an_id(&self, outcome: Outcome) -> bool {
         use Transaction::*;
         let admits = || {
@@ -239,7 +268,7 @@ impl Transaction {
         match self {
             Propose { .. } if outcome == Outcome::Pending => true,
             Propose { .. } | Approve { .. } => outcome == Outcome::Settled && admits(),
-            OpenAccount { .. } | CreateAsset { .. } => outcome == Outcome::Settled,
+            OpenAccount { .. } | CreateAsset { .. } | Turn(_) => outcome == Outcome::Settled,
             Transfer { .. }
             | Trade { .. }
             | Sweep { .. }
@@ -260,7 +289,10 @@ impl Transaction {
             | Settle(_)
             | Waive(_)
             | Appoint(_)
-            | InstructDated(_) => false,
+            | InstructDated(_)
+            | Once(_)
+            | Withhold(_)
+            | RequireConsent(_) => false,
         }
     }
 
@@ -304,7 +336,11 @@ impl Transaction {
             | Self::Settle(_)
             | Self::Waive(_)
             | Self::Appoint(_)
-            | Self::InstructDated(_) => Vec::new(),
+            | Self::InstructDated(_)
+            | Self::Turn(_)
+            | Self::Once(_)
+            | Self::Withhold(_)
+            | Self::RequireConsent(_) => Vec::new(),
         }
     }
 }

@@ -30,8 +30,10 @@ const ENDING_BYTES: u64 = 16;
 const DATED_INSTRUCTION: u64 = 80;
 /// An addition to a net, or the opening of one.
 const BOOKING: u64 = 64;
-/// A leg of a `settle`, or a waiver. Most of it is room for the two events.
+/// A leg of a `settle`, a waiver or a withholding. Most of it is room for the two events.
 const CHANGE: u64 = 256;
+/// A turn, or the use of an id: its record, and the removal of that.
+const GUARD: u64 = 128;
 /// A cancellation, which brings about one ending.
 const CANCELLATION: u64 = 48;
 /// What runs alone, and changes one account or one entry of the registry.
@@ -90,7 +92,8 @@ impl Transaction {
             Self::Trade { .. } => PAYMENT + venues,
             Self::Book(_) => BOOKING + venues,
             Self::Settle(set) => set.legs.len() as u64 * (CHANGE + venues),
-            Self::Waive(_) => CHANGE,
+            Self::Waive(_) | Self::Withhold(_) => CHANGE,
+            Self::Turn(_) | Self::Once(_) => GUARD,
             Self::InstructDated(_) => DATED_INSTRUCTION,
             Self::Instruct(_) => INSTRUCTION,
             Self::Cancel(_) => CANCELLATION,
@@ -99,7 +102,8 @@ impl Transaction {
             | Self::Unfreeze { .. }
             | Self::GrantMandate { .. }
             | Self::RevokeMandate { .. }
-            | Self::Appoint(_) => UPKEEP,
+            | Self::Appoint(_)
+            | Self::RequireConsent(_) => UPKEEP,
             // Each also copies and hashes a page of the list of assets.
             Self::CreateAsset { .. } | Self::Issue { .. } | Self::Redeem { .. } => 3 * UPKEEP,
             Self::RotateKey { .. } | Self::SetRecoveryKey { .. } => UPKEEP + 2 * SIGNATURE,
@@ -125,6 +129,8 @@ impl Decision {
                 AdmitObserver { .. } => 2 * SEATS + PAIRING,
                 ChangeValidators { .. }
                 | Expel { .. }
+                | ChangeValidatorsLoweringF { .. }
+                | ExpelLoweringF { .. }
                 | SetParameters { .. }
                 | RaiseProtocol { .. }
                 | SetClock { .. } => 2 * SEATS,

@@ -256,7 +256,13 @@ fn account_proofs() -> Vec<AccountProof> {
     let mut accounts = [0, 1, 4, 5, 20, 21, 2].map(|count| {
         let holding = |n: u64| Holding { asset: AssetId(n * n * 2), amount: 1_000 + n };
         let holdings = (u64::from(count == 1)..=count).map(holding).collect();
-        Account { member: PartyId(300 + count), frozen: count == 4, holdings, held: Vec::new() }
+        Account {
+            member: PartyId(300 + count),
+            frozen: count == 4,
+            needs_consent: false,
+            holdings,
+            held: Vec::new(),
+        }
     });
     accounts[6].held = accounts[6].holdings[..2].to_vec();
     accounts[6].held[0].amount = 300;

@@ -1,4 +1,4 @@
-//! What `book`, `settle`, `waive`, `appoint` and a match of dated instructions do, and in which order
+//! What `book`, `settle`, `waive`, `withhold`, `appoint` and a match of dated instructions do, and in which order
 //! each is checked.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tallyrun_protocol::{
     Appointment, AssetId, Booking, Digest, DuePlace, Mark, NewMark, Obligation, Obligor,
     Outcome::{self, *},
-    PartyId, PublicKey, Reference, Role, SettlementLeg, Timestamp, TradeId, Waiver,
+    PartyId, PublicKey, Reference, Role, SettlementLeg, Timestamp, TradeId, Waiver, Withholding,
     api::ListedObligation,
 };
 
@@ -111,8 +111,7 @@ impl Rulebook {
         own: Option<Own>,
     ) -> Result<Kept, Outcome> {
         let Booking { from, to, asset, currency, settle_at, .. } = trade;
-        let side =
-            |account| Ok(Obligor { account, member: self.member(account)?, mark: Mark::None });
+        let side = |account| Ok(Obligor::new(account, self.member(account)?));
         let (low, high) = (side(from.min(to))?, side(from.max(to))?);
         let mut references = own.map(|(.., references)| references).unwrap_or_default();
         if to < from {
@@ -185,6 +184,7 @@ impl Rulebook {
             let amounts = part_of(&obligation, leg.part.into())?;
             self.unfrozen(&[obligation.low.account, obligation.high.account])?;
             unstopped(&obligation)?;
+            need(!obligation.low.withheld && !obligation.high.withheld, Withheld)?;
             moves.push((obligation, amounts));
         }
         let mut sums = BTreeMap::<Place, i128>::new();
@@ -255,6 +255,24 @@ impl Rulebook {
             need(self.obligations.take(id, side.account), ObligationTaken)?;
         }
         self.obligations.decided.push((self.now.2, id, Decided::Mark(member, mark)));
+        Ok(())
+    }
+
+    pub(crate) fn withhold(
+        &mut self,
+        Withholding { member, obligation: id, on }: Withholding,
+        signers: &[PublicKey],
+    ) -> Result<(), Outcome> {
+        let sides =
+            self.obligations.kept.get(&id).ok_or(UnknownObligation)?.listed.obligation.sides();
+        let own = sides.iter().find(|side| side.member == member).ok_or(Unauthorized)?;
+        self.authorize_alone(member, true, signers)?;
+        need(!(on && own.withheld), AlreadyWithheld)?;
+        need(on || own.withheld, NotWithheld)?;
+        for side in sides.iter().filter(|side| side.member == member) {
+            need(self.obligations.take(id, side.account), ObligationTaken)?;
+        }
+        self.obligations.decided.push((self.now.2, id, Decided::Withhold(member, on)));
         Ok(())
     }
 }

@@ -100,6 +100,9 @@ impl Registry {
             Decision::AdmitParty { name, role, key } => {
                 self.unused(key.key)?;
                 need(self.parties.iter().all(|party| party.name != name), NameInUse)?;
+                let has_more_than_digits =
+                    name.as_str().contains(|letter: char| !letter.is_ascii_digit());
+                need(has_more_than_digits || self.seats.epoch().protocol < 3, NumericName)?;
                 new_id = Some(self.parties.len() as u64);
                 self.parties.push(newcomer(name, role, key.key, default_quotas));
             }
@@ -169,10 +172,12 @@ fn subjects(decision: &Decision) -> Vec<Subject> {
             AdmitObserver { name, credentials } => {
                 vec![Subject::Name(name.clone()), Subject::Key(credentials.identity.key)]
             }
-            ChangeValidators { add, remove } => {
+            ChangeValidators { add, remove } | ChangeValidatorsLoweringF { add, remove, .. } => {
                 add.iter().chain(remove).copied().map(Subject::Seat).collect()
             }
-            Expel { validator } => vec![Subject::Seat(*validator)],
+            Expel { validator } | ExpelLoweringF { validator, .. } => {
+                vec![Subject::Seat(*validator)]
+            }
             SetParameters { .. } => vec![Subject::Parameters],
             RaiseProtocol { .. } => vec![Subject::Protocol],
             SetClock { .. } => vec![Subject::Clock],

@@ -55,7 +55,7 @@ pub(crate) struct Instructions {
     held: HashMap<Place, u64>,
     pending: u64,
     /// What each member's take of its quota, in fifths.
-    fifths: HashMap<PartyId, u64>,
+    pub fifths: HashMap<PartyId, u64>,
     /// What this block has overwritten, and what it has ended.
     log: Vec<(Key, Option<Arc<Kept>>)>,
     pub endings: Vec<Ending>,

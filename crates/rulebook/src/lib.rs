@@ -9,6 +9,7 @@ mod balances;
 mod booking;
 mod clearing;
 mod governance;
+mod guards;
 mod instructions;
 mod obligations;
 mod opening;
@@ -21,15 +22,16 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::{HashMap, HashSet};
 use tallyrun_protocol::{
-    Account, AccountId, Asset, AssetId, BlockResults, Digest, Entry, Envelope, EnvelopeResult,
-    Event, Governors, Height, Holding, Motion, MotionId, Notice,
+    Account, AccountId, Asset, AssetId, BlockResults, Content, Digest, Entry, Envelope,
+    EnvelopeResult, Event, Governors, Height, Holding, Motion, MotionId, Notice,
     Outcome::{self, *},
     PartyId, PublicKey, Quotas, Timestamp, Transaction,
     api::PartyStatus,
 };
 
 use self::{
-    balances::packed, instructions::Instructions, obligations::Obligations, registry::Registry,
+    balances::packed, guards::Guards, instructions::Instructions, obligations::Obligations,
+    registry::Registry,
 };
 pub use self::{opening::OpeningAccount, registry::Holder, seats::Seats};
 
@@ -48,6 +50,7 @@ pub struct Rulebook {
     registry: Registry,
     instructions: Instructions,
     obligations: Obligations,
+    guards: Guards,
     /// Those of this block so far, each after its member.
     events: Vec<(PartyId, Event)>,
     /// Of the transaction that is running.
@@ -130,7 +133,9 @@ impl Rulebook {
             holdings.extend((amount > 0).then_some(Holding { asset, amount }));
             held.extend((on_hold > 0).then_some(Holding { asset, amount: on_hold }));
         }
-        Some(Account { member, frozen: self.registry.frozen.contains(&id), holdings, held })
+        let frozen = self.registry.frozen.contains(&id);
+        let needs_consent = self.registry.needing_consent.contains(&id);
+        Some(Account { member, frozen, needs_consent, holdings, held })
     }
 
     pub fn accounts(&self) -> u64 {
@@ -160,16 +165,32 @@ impl Rulebook {
         self.end_mandates();
         self.registry.motions.retain(|_, motion| time <= motion.expiry);
         self.open_instructions();
+        self.open_guards();
         let (mut results, mut first_index) = (Vec::new(), 0);
+        let mut used_ids = Vec::new();
         for (envelope, payment) in envelopes.iter().zip(payments) {
             let (mut outcomes, mut created, content) = (Vec::new(), Vec::new(), envelope.content());
             let Some(within_quota) = payment else { continue };
-            for group in content.entries.split_inclusive(|entry| !entry.linked) {
+            let Content { entries, signers, .. } = content;
+            let mut may_run = need(within_quota, WorkQuota);
+            if let (true, Transaction::Turn(turn)) = (within_quota, &entries[0].transaction) {
+                may_run =
+                    self.take_turn(turn, entries, signers).map(|before| created.push(before.0));
+            }
+            for group in entries.split_inclusive(|entry| !entry.linked) {
                 self.now.2 = first_index + outcomes.len() as u32;
-                if within_quota {
-                    self.run(group, &content.signers, &mut outcomes, &mut created);
-                } else {
-                    outcomes.extend(group.iter().map(|_| WorkQuota));
+                let ran = may_run.and_then(|()| {
+                    let Transaction::Once(once) = &group[0].transaction else {
+                        self.run(group, signers, &mut outcomes, &mut created);
+                        return Ok(());
+                    };
+                    let positions = outcomes.len()..outcomes.len() + group.len();
+                    self.run_once((once, group), signers, &mut outcomes, &mut created)?;
+                    used_ids.push((once, results.len(), positions));
+                    Ok(())
+                });
+                if let Err(outcome) = ran {
+                    outcomes.extend(group.iter().map(|_| outcome));
                 }
             }
             let swept = std::mem::take(&mut self.swept);
@@ -188,6 +209,10 @@ impl Rulebook {
             let result = result.expect("the waiver has a result");
             result.outcomes[(index - result.first_index) as usize] = Pending;
         }
+        for (once, place, positions) in used_ids {
+            self.revise_id(once, &results[place].outcomes[positions]);
+        }
+        self.close_guards();
         self.count_holdings();
         BlockResults { envelopes: results, notices: self.notices() }
     }
@@ -239,15 +264,23 @@ impl Rulebook {
         created: &mut Vec<u64>,
     ) {
         use Transaction::{
-            Book, Cancel, Instruct, InstructDated, Settle, Sweep, Trade, Transfer, Waive,
+            Book, Cancel, Instruct, InstructDated, Settle, Sweep, Trade, Transfer, Turn, Waive,
+            Withhold,
         };
         // One of these changes the registry only once it can no longer fail.
         let is_simple = |entry: &Entry| {
             let kind = &entry.transaction;
             matches!(kind, Transfer { .. } | Trade { .. } | Sweep { .. } | Instruct(_) | Cancel(_))
                 || matches!(kind, InstructDated(_) | Book(_) | Settle(_) | Waive(_))
+                || matches!(kind, Turn(_) | Withhold(_))
         };
-        let is_simple = matches!(group, [alone] if is_simple(alone));
+        let is_simple = match group {
+            [alone] => is_simple(alone),
+            [first, second] => {
+                matches!(first.transaction, Transaction::Once(_)) && is_simple(second)
+            }
+            _ => false,
+        };
         let before = ((!is_simple).then(|| self.registry.clone()), self.log.len(), created.len());
         let (savepoint, swept) = (self.instructions.savepoint(), self.swept.len());
         let (decided, events) = (self.obligations.savepoint(), self.events.len());

@@ -39,6 +39,7 @@ pub(crate) enum Decided {
         cash: i128,
     },
     Mark(PartyId, Mark),
+    Withhold(PartyId, bool),
 }
 
 #[derive(Default)]
@@ -137,11 +138,23 @@ impl Rulebook {
                     kept.listed.obligation.cash -= cash;
                     self.tell(kept, Some(index), Change::Settled, (quantity, cash));
                 }
+                Decided::Withhold(member, on) => {
+                    let Some(mut kept) = self.obligations.remove(id) else { continue };
+                    let obligation = &mut kept.listed.obligation;
+                    for side in [&mut obligation.low, &mut obligation.high] {
+                        side.withheld = if side.member == member { on } else { side.withheld };
+                    }
+                    self.tell(kept, Some(index), Change::Marked, (0, 0));
+                }
                 Decided::Mark(member, mark) => {
                     let Some(mut kept) = self.obligations.remove(id) else { continue };
                     let obligation = &mut kept.listed.obligation;
                     for side in [&mut obligation.low, &mut obligation.high] {
-                        side.mark = if side.member == member { mark } else { side.mark };
+                        if side.member == member {
+                            let replaces_stop = side.mark == Mark::Stopped && mark == Mark::Waived;
+                            side.withheld |= replaces_stop && self.seats().epoch().protocol >= 3;
+                            side.mark = mark;
+                        }
                     }
                     let can_end = obligation.trade.is_some() || obligation.due_since.is_some();
                     let ends = can_end && has_both_marks(obligation);

@@ -16,6 +16,7 @@ pub(crate) struct Registry {
     /// The members of the accounts that were not generated.
     pub opened: Vec<PartyId>,
     pub frozen: BTreeSet<AccountId>,
+    pub needing_consent: BTreeSet<AccountId>,
     /// By member and venue.
     pub appointments: BTreeMap<(PartyId, PartyId), Appointment>,
     pub governors: Governors,

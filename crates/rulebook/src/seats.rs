@@ -151,7 +151,8 @@ impl Seats {
                     status: Observing,
                 });
             }
-            Reconfiguration::ChangeValidators { add, remove } => {
+            Reconfiguration::ChangeValidators { add, remove }
+            | Reconfiguration::ChangeValidatorsLoweringF { add, remove, .. } => {
                 for &id in add {
                     need(id.index() < self.epoch.seats.len(), UnknownValidator)?;
                     set_status(&mut next, id, &[Observing], Voting)?;
@@ -161,7 +162,8 @@ impl Seats {
                 }
                 promoted = add;
             }
-            &Reconfiguration::Expel { validator } => {
+            &Reconfiguration::Expel { validator }
+            | &Reconfiguration::ExpelLoweringF { validator, .. } => {
                 set_status(&mut next, validator, &[Voting, Observing], Vacant)?;
             }
             &Reconfiguration::SetParameters { parameters } => {
@@ -182,8 +184,16 @@ impl Seats {
             }
         }
         let protocol = next.protocol;
+        let [f_before, f_after] =
+            [&self.next(), &next].map(|record| voters(record).count().saturating_sub(1) / 3);
+        let least_f = match *change {
+            Reconfiguration::ChangeValidatorsLoweringF { least_f, .. }
+            | Reconfiguration::ExpelLoweringF { least_f, .. } => f_before.min(least_f.into()),
+            _ => f_before,
+        };
         self.amend(next, now)?;
         need(promoted.iter().all(|id| self.tenants[id.index()].protocol >= protocol), TooSoon)?;
+        need(self.epoch.protocol < 3 || f_after >= least_f, LowersF)?;
         Ok(new_id)
     }
 

@@ -1,7 +1,7 @@
 //! What each kind of transaction does, and in which order it is checked.
 
 use tallyrun_protocol::{
-    Asset, AssetId, Entry,
+    Asset, AssetId, ConsentRule, Entry,
     Outcome::{self, *},
     PublicKey, Role, Transaction,
     api::MandateStatus,
@@ -20,8 +20,13 @@ impl Rulebook {
         use Transaction::*;
         match *transaction {
             Transfer { from, to, asset, .. } | Sweep { from, to, asset } => {
-                let (sender, _, _) = (self.member(from)?, self.member(to)?, self.issuer(asset)?);
+                let (sender, receiver, _) =
+                    (self.member(from)?, self.member(to)?, self.issuer(asset)?);
                 self.authorize(&[sender], signers)?;
+                if asset != AssetId::CASH && self.registry.needing_consent.contains(&to) {
+                    need(signers.contains(&self.party(receiver).key), NoConsent)?;
+                    need(!self.party(receiver).suspended, Suspended)?;
+                }
                 self.unfrozen(&[from, to])?;
                 let amount = match *transaction {
                     Transfer { quantity, .. } => quantity,
@@ -55,6 +60,14 @@ impl Rulebook {
             Book(ref booking) => return self.book_trade(**booking, signers),
             Settle(ref set) => self.settle_set(&set.legs, signers)?,
             Waive(ref waiver) => self.waive(**waiver, signers)?,
+            Withhold(ref withholding) => self.withhold(**withholding, signers)?,
+            // Whether what they guard runs has been decided.
+            Turn(_) | Once(_) => {}
+            RequireConsent(ConsentRule { account, on }) => {
+                self.authorize_alone(self.member(account)?, on, signers)?;
+                self.registry.needing_consent.remove(&account);
+                self.registry.needing_consent.extend(on.then_some(account));
+            }
             Appoint(appointment) => self.appoint(appointment, signers)?,
             Cancel(ref cancellation) => self.cancel(**cancellation, signers)?,
             Issue { to, asset, quantity } => {

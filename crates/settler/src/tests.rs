@@ -48,7 +48,7 @@ impl Day {
         quantity: i128,
         cash: i128,
     ) -> &mut Obligation {
-        let side = |id| Obligor { account: AccountId(id), member: PartyId(id), mark: Mark::None };
+        let side = |id| Obligor::new(AccountId(id), PartyId(id));
         let (id, sign) = (Digest::of("test", &self.due.len()), if from < to { 1 } else { -1 });
         self.due.entry(id).or_insert(Obligation {
             id,
@@ -98,6 +98,7 @@ impl Day {
             let account = Account {
                 member: PartyId(id),
                 frozen: false,
+                needs_consent: false,
                 holdings: holdings.collect(),
                 held: Vec::new(),
             };

@@ -1,4 +1,4 @@
-//! All accounts with their tree, the instructions, the obligations and the registry: the ledger's books.
+//! All accounts with their tree, the instructions, the obligations, the guards and the registry: the ledger's books.
 
 use std::sync::Arc;
 
@@ -9,10 +9,12 @@ use tallyrun_ledger::{
 use tallyrun_protocol::api::PendingSide;
 use tallyrun_protocol::record::{PER_LEAF, Record};
 use tallyrun_protocol::{
-    Account, AccountId, AccountProof, Digest, PartyId, StateSummary, Timestamp, merkle,
+    Account, AccountId, AccountProof, Digest, GuardKey, GuardRecord, PartyId, StateSummary,
+    Timestamp, merkle,
 };
 
 use crate::change_log::Changes;
+use crate::guards::{self, Guards};
 use crate::hashing;
 use crate::instructions::{self, Instructions};
 use crate::memory::{Arena, prefetch};
@@ -29,6 +31,7 @@ pub(crate) struct Accounts {
     top: merkle::Tree,
     pub instructions: Instructions,
     pub obligations: Obligations,
+    pub guards: Guards,
     registry: Arc<Registry>,
     arena: Arena,
 }
@@ -39,6 +42,7 @@ pub(crate) struct Undo {
     shards: [Vec<Overwritten>; SHARDS],
     instructions: instructions::Undo,
     obligations: obligations::Undo,
+    guards: guards::Undo,
 }
 
 /// How many segments hold this many accounts.
@@ -76,6 +80,7 @@ impl Accounts {
             top,
             instructions,
             obligations: Obligations::default(),
+            guards: Guards::default(),
             registry: Arc::new(registry),
             arena,
         }
@@ -108,6 +113,7 @@ impl Accounts {
     pub(crate) fn rehash(&mut self, team: Team<'_>) {
         self.instructions.rehash(team);
         self.obligations.rehash(team);
+        self.guards.rehash(team);
         let changed = self.shards.iter_mut().filter(|shard| shard.has_changed());
         if !team.map(changed, |shard| shard.rehash(self.count)).is_empty() {
             self.top = top_tree(self.segment_roots());
@@ -122,12 +128,14 @@ impl Accounts {
             shards: self.shards.each_mut().map(Shard::take_overwritten),
             instructions: self.instructions.end_block(),
             obligations: self.obligations.end_block(),
+            guards: self.guards.end_block(),
         };
         let changes = Changes {
             accounts: self.shards.each_mut().map(Shard::take_written).into(),
             seen,
             instructions: undo.instructions.iter().map(|shard| shard.slots()).collect(),
             obligations: obligations::slots_of(&undo.obligations),
+            guards: undo.guards.iter().map(|&(slot, _)| slot).collect(),
         };
         (undo, changes)
     }
@@ -141,11 +149,13 @@ impl Accounts {
             top: _,
             instructions,
             obligations,
+            guards,
             registry,
             arena: _,
         } = self;
         instructions.undo(before.instructions, team);
         obligations.undo(before.obligations, team);
+        guards.undo(before.guards, team);
         let opened = before.count..*count;
         (*count, *count_before, *registry) = (before.count, before.count, earlier);
         team.map(shards.iter_mut().zip(before.shards), |(shard, log)| shard.undo(log));
@@ -186,10 +196,6 @@ impl Accounts {
             path.siblings.extend(self.top.path(id.0 as usize / segment::ACCOUNTS).siblings);
         }
         AccountProof { id, account: self.account(id), neighbours, path, summary }
-    }
-
-    fn set_standing(&mut self, id: AccountId, standing: Standing) {
-        self.shards[Place::of(id.0 as u32).shard].set_standing(id.0 as u32, standing);
     }
 }
 
@@ -249,9 +255,8 @@ impl Books for Accounts {
         self.find(id).map(|(segment, offset)| segment.standing(offset))
     }
 
-    fn set_frozen(&mut self, id: AccountId, frozen: bool) {
-        let standing = self.standing(id).expect("the ledger found the account");
-        self.set_standing(id, Standing { frozen, ..standing });
+    fn set_standing(&mut self, id: AccountId, standing: Standing) {
+        self.shards[Place::of(id.0 as u32).shard].set_standing(id.0 as u32, standing);
     }
 
     fn open_account(&mut self, member: PartyId) {
@@ -259,7 +264,7 @@ impl Books for Accounts {
         if segment == self.shards[shard].segments.len() {
             self.shards[shard].segments.push(Segment::new(&self.arena));
         }
-        self.set_standing(AccountId(self.count), Standing { member, frozen: false });
+        self.set_standing(AccountId(self.count), Standing::new(member));
         self.count += 1;
     }
 
@@ -310,9 +315,21 @@ impl Books for Accounts {
         self.obligations.in_turn(now, most)
     }
 
+    fn find_guard(&self, key: GuardKey) -> Option<GuardRecord> {
+        self.guards.find(key)
+    }
+
+    fn keep_guard(&mut self, key: GuardKey, party: PartyId, record: GuardRecord) {
+        self.guards.keep(key, party, record);
+    }
+
+    fn take_overdue_ids(&mut self, now: Timestamp, most: usize) -> Vec<PartyId> {
+        self.guards.take_overdue(now, most)
+    }
+
     /// A segment that this leaves empty waits, outside the tree, for the next account.
     fn unopen_account(&mut self) {
         self.count -= 1;
-        self.set_standing(AccountId(self.count), Standing { member: PartyId(0), frozen: false });
+        self.set_standing(AccountId(self.count), Standing::new(PartyId(0)));
     }
 }

@@ -24,6 +24,7 @@ pub(crate) struct Changes {
     pub seen: usize,
     pub instructions: Vec<Vec<Slot>>,
     pub obligations: Vec<Vec<Slot>>,
+    pub guards: Vec<Slot>,
 }
 
 impl State {

@@ -139,6 +139,7 @@ fn accounts_at(place: Place<'_>, envelopes: &[Envelope]) -> Vec<AccountId> {
         | Issue { .. }
         | Redeem { .. } => transaction.legs().into_iter().flat_map(Legs::accounts).collect(),
         Freeze { account } | Unfreeze { account } => vec![account],
+        RequireConsent(rule) => vec![rule.account],
         Book(ref booking) => vec![booking.from, booking.to],
         InstructDated(ref side) => vec![side.instruction.account],
         Cancel(_)
@@ -155,7 +156,10 @@ fn accounts_at(place: Place<'_>, envelopes: &[Envelope]) -> Vec<AccountId> {
         | DeclareProtocol { .. }
         | Settle(_)
         | Waive(_)
-        | Appoint(_) => Vec::new(),
+        | Appoint(_)
+        | Turn(_)
+        | Once(_)
+        | Withhold(_) => Vec::new(),
     }
 }
 
@@ -193,6 +197,8 @@ fn describe_account(expected: Option<Account>, found: Option<Account>) -> String
         format!("should belong to member {} but belongs to {}", expected.member, found.member)
     } else if expected.held != found.held {
         format!("should have {:?} on hold but has {:?}", expected.held, found.held)
+    } else if expected.needs_consent != found.needs_consent {
+        format!("should {}need consent", if expected.needs_consent { "" } else { "not " })
     } else if expected.frozen {
         "should be frozen".into()
     } else {

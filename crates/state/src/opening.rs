@@ -156,7 +156,7 @@ impl Builder<'_> {
             let (accounts, holdings) = &mut part.used[member.0 as usize];
             *accounts += 1;
             *holdings += slots.len() as u64;
-            part.segment.fill(part.len as u16, Standing { member, frozen: false }, cash, &slots);
+            part.segment.fill(part.len as u16, Standing::new(member), cash, &slots);
             part.len += 1;
         }
         part.segment.hash_all(part.len);

@@ -52,6 +52,15 @@ impl PageTree {
         Digest(self.0[HEIGHT][0])
     }
 
+    /// The other children at each level, from this leaf up.
+    pub(crate) fn siblings(&self, leaf: usize) -> impl Iterator<Item = [Digest; ARITY - 1]> {
+        self.0[..HEIGHT].iter().zip(0..).map(move |(level, depth)| {
+            let at = leaf / ARITY.pow(depth);
+            let first = at - at % ARITY;
+            std::array::from_fn(|nth| Digest(level[first + nth + usize::from(first + nth >= at)]))
+        })
+    }
+
     /// Brings the trees up to date with the slots that have changed, of which those beyond the last page
     /// are ignored. `hash` gives the digests of leaves, each named by its page and its number there. All
     /// pages share the batches of hashes.

@@ -11,7 +11,7 @@ use bytes::BytesMut;
 use tallyrun_ledger::Standing;
 use tallyrun_protocol::merkle::ARITY;
 use tallyrun_protocol::record::{
-    self, CASH_AT, COUNT_AT, FROZEN_AT, HELD, INLINE, MANY, PER_LEAF, SECURITIES_AT, Slot,
+    self, CASH_AT, COUNT_AT, FLAGS_AT, HELD, INLINE, MANY, PER_LEAF, SECURITIES_AT, Slot,
     amount_in, asset_in,
 };
 use tallyrun_protocol::{Account, AssetId, Digest, Holding, PartyId};
@@ -76,10 +76,10 @@ impl Segment {
         standing_in(self.record(offset))
     }
 
-    pub(crate) fn set_standing(&mut self, offset: u16, Standing { member, frozen }: Standing) {
+    pub(crate) fn set_standing(&mut self, offset: u16, standing: Standing) {
         let record = self.record_mut(offset);
-        record[..FROZEN_AT].copy_from_slice(&(member.0 as u32).to_le_bytes());
-        record[FROZEN_AT] = frozen.into();
+        record[..FLAGS_AT].copy_from_slice(&(standing.member.0 as u32).to_le_bytes());
+        record[FLAGS_AT] = standing.flags();
     }
 
     #[inline]
@@ -139,7 +139,8 @@ impl Segment {
 
     /// Fills a record that was empty. The account's ids must fit 32 bits.
     pub(crate) fn insert(&mut self, offset: u16, account: &Account) {
-        self.set_standing(offset, Standing { member: account.member, frozen: account.frozen });
+        let &Account { member, frozen, needs_consent, .. } = account;
+        self.set_standing(offset, Standing { member, frozen, needs_consent });
         for &Holding { asset, amount } in &account.holdings {
             self.set_balance(offset, asset.0 as u32, amount.saturating_sub(account.on_hold(asset)));
         }
@@ -222,7 +223,7 @@ impl Segment {
 impl Image {
     pub(crate) fn account(&self) -> Account {
         let Self { record, portfolio } = self;
-        let Standing { member, frozen } = standing_in(record);
+        let Standing { member, frozen, needs_consent } = standing_in(record);
         let slots = portfolio.as_deref().unwrap_or(record[SECURITIES_AT..].as_chunks().0);
         let holding = |slot: &Slot| Holding {
             asset: AssetId((asset_in(slot) & !HELD).into()),
@@ -243,16 +244,13 @@ impl Image {
                 is_same
             });
         }
-        Account { member, frozen, holdings, held }
+        Account { member, frozen, needs_consent, holdings, held }
     }
 }
 
 #[inline]
 fn standing_in(record @ &[a, b, c, d, ..]: &[u8; 64]) -> Standing {
-    Standing {
-        member: PartyId(u32::from_le_bytes([a, b, c, d]).into()),
-        frozen: record[FROZEN_AT] != 0,
-    }
+    Standing::with_flags(PartyId(u32::from_le_bytes([a, b, c, d]).into()), record[FLAGS_AT])
 }
 
 #[inline]

@@ -20,6 +20,7 @@ impl Reason {
         let [ours, theirs] = match reason {
             FailReason::Stopped => ["have stopped it", "has stopped it"],
             FailReason::Suspended => ["are suspended", "is suspended"],
+            FailReason::Withheld => ["withhold it", "withholds it"],
             FailReason::Frozen => ["have frozen the account", "has frozen its account"],
             FailReason::LacksSecurities => ["lack securities", "lacks securities"],
             FailReason::LacksCash => ["lack cash", "lacks cash"],

@@ -68,7 +68,8 @@ fn listing(of: &[(u16, u64)], lists: Vec<Option<Vec<ListedObligation>>>) -> Clie
 }
 
 fn owed(index: u32, mark: Mark) -> ListedObligation {
-    let side = |id, mark| Obligor { account: AccountId(id), member: PartyId(id), mark };
+    let side =
+        |id, mark| Obligor { account: AccountId(id), member: PartyId(id), mark, withheld: false };
     let obligation = Obligation {
         id: Digest::of("test", &index),
         low: side(1, mark),

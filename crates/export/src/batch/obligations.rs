@@ -7,8 +7,8 @@ use std::{collections::HashMap, fmt::Write};
 
 use serde_json::{Value, json};
 use tallyrun_protocol::{
-    Booking, Change, Checkpoint, DatedEnd, DatedInstruction, Digest, Event, Mark, Obligation,
-    Obligor, Outcome, PartyId, Posting, Reference, Side, Transaction, api::ListedObligation,
+    Booking, Change, Checkpoint, DatedEnd, DatedInstruction, Digest, Event, Obligation, Obligor,
+    Outcome, PartyId, Posting, Reference, Side, Transaction, api::ListedObligation,
 };
 
 use super::Kept;
@@ -129,7 +129,7 @@ impl Obligations {
     /// A new one has nothing in it yet.
     fn row_for(&mut self, id: Digest, trade: &Booking) -> &mut Row {
         let &Booking { from, to, asset, currency, settle_at, .. } = trade;
-        let side = |account| Obligor { account, member: PartyId(0), mark: Mark::None };
+        let side = |account| Obligor::new(account, PartyId(0));
         self.rows.entry(id).or_insert_with(|| {
             Row::new(Obligation {
                 id,

@@ -217,7 +217,11 @@ impl Row<'_> {
             | DeclareProtocol { .. }
             | Settle(_)
             | Waive(_)
-            | Appoint(_) => Description::default(),
+            | Appoint(_)
+            | Turn(_)
+            | Once(_)
+            | Withhold(_)
+            | RequireConsent(_) => Description::default(),
         }
     }
 

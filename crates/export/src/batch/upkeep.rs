@@ -75,6 +75,10 @@ impl Upkeep {
             | Transaction::Settle(_)
             | Transaction::Waive(_)
             | Transaction::Appoint(_)
+            | Transaction::Turn(_)
+            | Transaction::Once(_)
+            | Transaction::Withhold(_)
+            | Transaction::RequireConsent(_)
             | Transaction::InstructDated(_) => {}
         }
     }

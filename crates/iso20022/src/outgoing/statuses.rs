@@ -141,6 +141,8 @@ fn reasons_of_a_fail(trade: &Trade, owed: &Owed) -> Vec<String> {
             (FailReason::LacksCash, true) => "MONY",
             (FailReason::LacksCash, false) => "CMON",
             (FailReason::Frozen | FailReason::Suspended, _) => "BLOC",
+            (FailReason::Withheld, true) => "PREA",
+            (FailReason::Withheld, false) => "PRCY",
             (FailReason::Stopped, _) => "OTHR",
         };
         codes.push(code.to_owned());

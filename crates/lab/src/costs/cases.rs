@@ -4,9 +4,9 @@ mod clearing;
 
 use clap::ValueEnum;
 use tallyrun_protocol::{
-    AccountId, AssetId, Credentials, Decision, Entry, Envelope, Instruction, KeyUse, MandateLimits,
-    MotionId, Outcome, PartyId, ProvenKey, Quotas, Reconfiguration, Role, SecretKey, Side,
-    Transaction, ValidatorId, codec,
+    AccountId, AssetId, ConsentRule, Credentials, Decision, Digest, Entry, Envelope, Instruction,
+    KeyUse, MandateLimits, MotionId, Note, Once, Outcome, PartyId, ProvenKey, Quotas,
+    Reconfiguration, Role, SecretKey, Side, Transaction, Turn, ValidatorId, codec,
     development::{self, ISSUER, MEMBERS, VENUE, party_key, security_of, validator_keys},
 };
 
@@ -44,6 +44,10 @@ pub enum Kind {
     Settle,
     Waive,
     Appoint,
+    Withhold,
+    Turn,
+    Once,
+    RequireConsent,
     OpenAccount,
     Freeze,
     Unfreeze,
@@ -85,6 +89,10 @@ impl Kind {
             Transaction::Settle(_) => Self::Settle,
             Transaction::Waive(_) => Self::Waive,
             Transaction::Appoint(_) => Self::Appoint,
+            Transaction::Withhold(_) => Self::Withhold,
+            Transaction::Turn(_) => Self::Turn,
+            Transaction::Once(_) => Self::Once,
+            Transaction::RequireConsent(_) => Self::RequireConsent,
             Transaction::OpenAccount { .. } => Self::OpenAccount,
             Transaction::Freeze { .. } => Self::Freeze,
             Transaction::Unfreeze { .. } => Self::Unfreeze,
@@ -107,8 +115,11 @@ impl Kind {
                 Decision::ChangeGovernors { .. } => Self::ChangeGovernors,
                 Decision::Reconfigure { change } => match change {
                     Reconfiguration::AdmitObserver { .. } => Self::AdmitObserver,
-                    Reconfiguration::ChangeValidators { .. } => Self::ChangeValidators,
-                    Reconfiguration::Expel { .. } => Self::Expel,
+                    Reconfiguration::ChangeValidators { .. }
+                    | Reconfiguration::ChangeValidatorsLoweringF { .. } => Self::ChangeValidators,
+                    Reconfiguration::Expel { .. } | Reconfiguration::ExpelLoweringF { .. } => {
+                        Self::Expel
+                    }
                     Reconfiguration::SetParameters { .. } => Self::SetParameters,
                     Reconfiguration::RaiseProtocol { .. } => Self::RaiseProtocol,
                     Reconfiguration::SetClock { .. } => Self::SetClock,
@@ -298,8 +309,46 @@ impl Kind {
                 );
                 vec![same(" of nothing", member, Outcome::UnknownInstruction, unknown), cancelled]
             }
-            Self::InstructDated | Self::Book | Self::Settle | Self::Waive | Self::Appoint => {
-                clearing::cases(self, case)
+            Self::InstructDated
+            | Self::Book
+            | Self::Settle
+            | Self::Waive
+            | Self::Withhold
+            | Self::Appoint => clearing::cases(self, case),
+            Self::Turn => {
+                let first = Box::new(|_, any: u64| {
+                    let name = any.to_string().parse().expect("a valid name");
+                    let turn =
+                        Turn { party: MEMBER, name, after: Digest::ZERO, note: Note::default() };
+                    Transaction::Turn(turn.into())
+                });
+                vec![case(" that begins a series", member, Settled, first).alone()]
+            }
+            Self::Once => {
+                let entry = Box::new(|nth: u64, any| {
+                    let id = nth.to_string().parse().expect("a valid id");
+                    let once = Once { party: MEMBER, id, until: VALID_UNTIL };
+                    let (from, asset) = (own(any), AssetId::CASH);
+                    let to = other_than(from, elsewhere(any));
+                    let payment = Transaction::Transfer { from, to, asset, quantity: 1 };
+                    if nth.is_multiple_of(2) { once.entry() } else { Entry::new(payment) }
+                });
+                let name = "`once` that is soon forgotten, with its payment".into();
+                let (signers, outcome) = (vec![party_key(MEMBER)], Some(Settled));
+                vec![Case {
+                    name,
+                    outcome,
+                    signers,
+                    most_per_envelope: 3_000,
+                    most_per_block: u64::MAX,
+                    entry,
+                }]
+            }
+            Self::RequireConsent => {
+                let rule = |_, any| {
+                    Transaction::RequireConsent(ConsentRule { account: own(any), on: true })
+                };
+                vec![case("", member, Settled, Box::new(rule))]
             }
             Self::OpenAccount => {
                 let open =
@@ -460,9 +509,15 @@ impl Kind {
             }
             Self::ChangeValidators => {
                 let remove = (0..300).map(ValidatorId).collect();
-                reconfigured(Reconfiguration::ChangeValidators { add: Vec::new(), remove })
+                reconfigured(Reconfiguration::ChangeValidatorsLoweringF {
+                    add: Vec::new(),
+                    remove,
+                    least_f: 0,
+                })
             }
-            Self::Expel => reconfigured(Reconfiguration::Expel { validator: SEAT }),
+            Self::Expel => {
+                reconfigured(Reconfiguration::ExpelLoweringF { validator: SEAT, least_f: 0 })
+            }
             Self::SetParameters => reconfigured(Reconfiguration::SetParameters {
                 parameters: bench.genesis.parameters,
             }),

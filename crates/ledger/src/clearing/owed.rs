@@ -26,12 +26,32 @@ pub struct Owed {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "SideBytes", try_from = "SideBytes")]
 pub struct OwingSide {
     pub account: u32,
     pub member: u32,
     /// The party against whose quota it counts.
     pub sponsor: u32,
     pub mark: Mark,
+    pub withheld: bool,
+}
+
+/// A side as a snapshot has it, with the mark and the flag in one byte.
+type SideBytes = (u32, u32, u32, u8);
+
+impl From<OwingSide> for SideBytes {
+    fn from(OwingSide { account, member, sponsor, mark, withheld }: OwingSide) -> Self {
+        (account, member, sponsor, mark.byte_with(withheld))
+    }
+}
+
+impl TryFrom<SideBytes> for OwingSide {
+    type Error = &'static str;
+
+    fn try_from((account, member, sponsor, byte): SideBytes) -> Result<Self, Self::Error> {
+        let (mark, withheld) = Mark::from_byte(byte)?;
+        Ok(Self { account, member, sponsor, mark, withheld })
+    }
 }
 
 /// What only a trade's own obligation has.
@@ -46,13 +66,13 @@ pub struct OwnTerms {
 impl OwingSide {
     pub(crate) fn new(account: AccountId, member: PartyId, sponsor: PartyId) -> Self {
         let [account, member, sponsor] = [account.0, member.0, sponsor.0].map(|id| id as u32);
-        Self { account, member, sponsor, mark: Mark::None }
+        Self { account, member, sponsor, mark: Mark::None, withheld: false }
     }
 
     #[inline]
     pub(crate) fn obligor(self) -> Obligor {
         let (account, member) = (AccountId(self.account.into()), PartyId(self.member.into()));
-        Obligor { account, member, mark: self.mark }
+        Obligor { account, member, mark: self.mark, withheld: self.withheld }
     }
 
     /// Whether its mark takes the obligation off its member's quota, unless the other side is stopped too.

@@ -7,7 +7,7 @@ use tallyrun_executor::{Engine, Team};
 use tallyrun_protocol::api::PendingSide;
 use tallyrun_protocol::{
     Amounts, AssetId, Booking, Change, Dated, Digest, DuePlace, Event, Height, Instruction, Mark,
-    Obligation, Obligor, PartyId, Posting, Side, Timestamp, Waiver, What,
+    Obligation, Obligor, PartyId, Posting, Side, Timestamp, Waiver, What, Withholding,
 };
 
 use super::{Clearing, Owed, OwingSide, OwnTerms, Prepared, Step, book};
@@ -26,7 +26,9 @@ enum Action<'a> {
     /// With what it would be if it were new.
     Match(Box<Owed>),
     Settle(&'a Digest, &'a Amounts),
-    Mark(&'a Waiver),
+    /// With whether a waiver that replaces a stop leaves the side withheld, as it does from protocol 3 on.
+    Mark(&'a Waiver, bool),
+    Withhold(&'a Withholding),
     /// It falls due, or lapses.
     Turn(&'a Digest),
 }
@@ -50,6 +52,7 @@ pub(crate) fn record<'a>(
     notices: &mut Notices,
     team: Team<'_>,
 ) -> Vec<Step<'a>> {
+    let withholds = books.registry().epoch().protocol >= 3;
     let mut updates = matches;
     updates.reserve(clearing.steps.len());
     let steps = clearing.steps.iter().zip(&clearing.prepared);
@@ -57,7 +60,8 @@ pub(crate) fn record<'a>(
         let update = |action| Update { index: Some(step.index), action };
         match prepared {
             Prepared::Book(book) => updates.push(update(Action::Book(book))),
-            Prepared::Waive(waive) => updates.push(update(Action::Mark(waive.waiver))),
+            Prepared::Waive(waive) => updates.push(update(Action::Mark(waive.waiver, withholds))),
+            Prepared::Withhold(step) => updates.push(update(Action::Withhold(step.withholding))),
             Prepared::Settle(settle) => updates.extend(settle.legs.iter().map(|leg| {
                 update(Action::Settle(&leg.id, leg.moves.as_ref().expect("the step did not fail")))
             })),
@@ -134,7 +138,8 @@ impl Update<'_> {
         match &self.action {
             Action::Book(book) => &book.net,
             Action::Match(new) => &new.id,
-            Action::Mark(waiver) => &waiver.obligation,
+            Action::Mark(waiver, _) => &waiver.obligation,
+            Action::Withhold(withholding) => &withholding.obligation,
             Action::Settle(id, _) | Action::Turn(id) => id,
         }
     }
@@ -156,10 +161,18 @@ impl Update<'_> {
                 owed.remaining.cash -= moved.cash;
                 Change::Settled
             }
-            Action::Mark(&Waiver { member, mark, .. }) => {
-                let mark = Mark::from(mark);
+            Action::Withhold(&Withholding { member, on, .. }) => {
                 let own = owed.sides.iter_mut().filter(|side| side.obligor().member == member);
-                own.for_each(|side| side.mark = mark);
+                own.for_each(|side| side.withheld = on);
+                Change::Marked
+            }
+            Action::Mark(&Waiver { member, mark, .. }, withholds) => {
+                let mark = Mark::from(mark);
+                for side in owed.sides.iter_mut().filter(|side| side.obligor().member == member) {
+                    side.withheld |=
+                        withholds && (side.mark, mark) == (Mark::Stopped, Mark::Waived);
+                    side.mark = mark;
+                }
                 let ends = owed.has_both_marks() && !owed.is_open_net();
                 effect.pending = self.index.filter(|_| !ends && mark != Mark::None);
                 if ends { Change::Waived } else { Change::Marked }
@@ -181,7 +194,7 @@ impl Update<'_> {
         Some(effect)
     }
 
-    /// Nothing for a member that changes its mark just after the other's has ended the obligation.
+    /// Nothing for a member that changes its mark or its flag just after the other's has ended the obligation.
     fn opened(&self, height: Height, now: Timestamp) -> Option<Owed> {
         match &self.action {
             Action::Book(book) => {
@@ -189,7 +202,7 @@ impl Update<'_> {
                 Some(open(book.net, book.booking, book.sides(), opening))
             }
             Action::Match(new) => Some((**new).clone()),
-            Action::Mark(_) => None,
+            Action::Mark(..) | Action::Withhold(_) => None,
             Action::Settle(..) | Action::Turn(_) => unreachable!("nothing else has named it"),
         }
     }

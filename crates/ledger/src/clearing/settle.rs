@@ -109,7 +109,8 @@ impl Leg {
             side.mark == Mark::Stopped
                 || books.standing(side.account).is_some_and(|account| account.frozen)
         };
-        require(!self.sides.map(OwingSide::obligor).iter().any(is_frozen), Outcome::Frozen)
+        require(!self.sides.map(OwingSide::obligor).iter().any(is_frozen), Outcome::Frozen)?;
+        require(!self.sides.iter().any(|side| side.withheld), Outcome::Withheld)
     }
 
     /// A net needs both members, since it may be a bare payment: a member that could settle one alone would

@@ -1,8 +1,9 @@
-//! Reading an account or the assets, with a proof.
+//! Reading an account, the assets, a series or a used id, with a proof.
 
 use serde::Deserialize;
 use tallyrun_protocol::{
-    AccountId, CertifiedAccount, CertifiedAssets, CheckpointProof, Height, Holding, Listing,
+    AccountId, CertifiedAccount, CertifiedAssets, CertifiedGuard, CheckpointProof, GuardKey,
+    Height, Holding, Listing,
     api::{Code, Problem},
 };
 use tallyrun_state::State;
@@ -13,7 +14,10 @@ use super::{
     history,
     reply::Reply,
 };
-use crate::{clients::problem::retry, execution::queue::READ_PATIENCE};
+use crate::{
+    clients::problem::{refuse, retry},
+    execution::queue::READ_PATIENCE,
+};
 
 #[derive(Default, Deserialize)]
 #[serde(default)]
@@ -51,6 +55,19 @@ pub(crate) async fn assets(caller: Caller, Query(params): Query<Params>) -> Repl
         summary,
         proof,
     }))
+}
+
+pub(crate) async fn guard(
+    caller: Caller,
+    Path(key): Path<GuardKey>,
+    Query(params): Query<Params>,
+) -> Reply {
+    let prove = move |state: &State| (state.prove_guard(key), 0);
+    let (state, proof) = certified(&caller, params, prove).await?;
+    let state = state.ok_or_else(|| {
+        refuse(Code::BadRequest, "series and used ids need protocol version 3".to_string())
+    })?;
+    Ok(caller.format.reply(&CertifiedGuard { state, proof }))
 }
 
 /// Reads from the latest state that commits, then waits until that state is certified. `read` also

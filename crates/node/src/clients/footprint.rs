@@ -21,6 +21,10 @@ fn of_entry(entry: &Entry) -> usize {
         Cancel(cancellation) => size_of_val(&**cancellation),
         Book(booking) => size_of_val(&**booking),
         Waive(waiver) => size_of_val(&**waiver),
+        Withhold(withholding) => size_of_val(&**withholding),
+        Turn(turn) => size_of_val(&**turn) + of_list(&turn.note.0),
+        Once(once) => size_of_val(&**once),
+        RequireConsent(_) => 0,
         Settle(set) => of_list(&set.legs),
         RotateKey { key, .. } | SetRecoveryKey { key, .. } => size_of_val(&**key),
         GrantMandate { limits, .. } => size_of_val(&**limits),
@@ -40,7 +44,10 @@ fn of_decision(decision: &Decision) -> usize {
         ChangeGovernors { add, remove, .. } => of_list(add) + of_list(remove),
         Reconfigure { change } => match change {
             AdmitObserver { name, credentials } => name.capacity() + of_credentials(credentials),
-            ChangeValidators { add, remove } => of_list(add) + of_list(remove),
+            ExpelLoweringF { .. } => 0,
+            ChangeValidators { add, remove } | ChangeValidatorsLoweringF { add, remove, .. } => {
+                of_list(add) + of_list(remove)
+            }
             Expel { .. } | SetParameters { .. } | RaiseProtocol { .. } | SetClock { .. } => 0,
         },
         AdmitParty { .. } | SetQuotas { .. } | Suspend { .. } | Reinstate { .. } => 0,

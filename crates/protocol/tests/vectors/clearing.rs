@@ -7,8 +7,9 @@ use tallyrun_protocol::*;
 use super::{EXPIRY, TIME, all_outcomes, bytes, certify, instruction};
 
 pub(super) fn vectors(committee: &Committee) -> Value {
-    let outcomes =
-        Vec::from_iter(all_outcomes().skip_while(|&outcome| outcome != Outcome::Matched));
+    let outcomes = Vec::from_iter(
+        all_outcomes().filter(|outcome| (Outcome::Matched..=Outcome::NotMarked).contains(outcome)),
+    );
     let entries = transactions().into_iter().cycle().take(outcomes.len()).map(Entry::new).collect();
     let envelope =
         Envelope::sign(committee.network(), EXPIRY, 6, entries, &[&party_key(VENUE)]).unwrap();
@@ -53,8 +54,8 @@ fn own() -> Obligation {
     let DatedInstruction { instruction, dated } = side();
     Obligation {
         id: Obligation::id_of_trade([PartyId(0), PartyId(1)], instruction.trade),
-        low: Obligor { account: AccountId(100), member: PartyId(0), mark: Mark::None },
-        high: Obligor { account: AccountId(201), member: PartyId(1), mark: Mark::None },
+        low: Obligor::new(AccountId(100), PartyId(0)),
+        high: Obligor::new(AccountId(201), PartyId(1)),
         asset: instruction.asset,
         currency: dated.currency,
         settle_at: dated.settle_at,

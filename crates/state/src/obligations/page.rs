@@ -75,8 +75,10 @@ fn write(owed: &Owed) -> Leaf {
         [place.time.0, place.height.0, settle_at.0, due_since.unwrap_or_default().0, *trades];
     put(numbers.map(u64::to_le_bytes).as_flattened());
     put([place.index, assets[0], assets[1]].map(u32::to_le_bytes).as_flattened());
-    for &OwingSide { account, member, sponsor, mark } in sides {
-        put([account, member, sponsor, mark as u32].map(u32::to_le_bytes).as_flattened());
+    for &OwingSide { account, member, sponsor, mark, withheld } in sides {
+        put([account, member, sponsor, mark.byte_with(withheld).into()]
+            .map(u32::to_le_bytes)
+            .as_flattened());
     }
     put(&[1 + u8::from(due_since.is_some())]);
     written

@@ -98,9 +98,9 @@ fn encode(
         return at + bytes.len();
     }
     let out = with_room(out, at + MAX_BARE_BYTES + MAX_SLOT_BYTES * slots.len());
-    let (Standing { member, frozen }, cash) = (standing_in(record), cash_in(record));
-    put_at(out, &mut at, member.0);
-    put_at(out, &mut at, frozen.into());
+    let (standing, cash) = (standing_in(record), cash_in(record));
+    put_at(out, &mut at, standing.member.0);
+    put_at(out, &mut at, standing.flags().into());
     put_at(out, &mut at, slots.len() as u64 + u64::from(cash > 0));
     if cash > 0 {
         put_at(out, &mut at, CASH.into());
@@ -126,7 +126,7 @@ fn with_room(out: &mut Vec<u8>, len: usize) -> &mut [u8] {
 #[inline]
 fn take_plain(bytes: &mut &[u8], slots: &mut Vec<Slot>) -> Option<(Standing, u64)> {
     let member = PartyId(take(bytes).filter(|&member| member < MAX_IDS)?);
-    let frozen = take(bytes).filter(|&flag| flag < 2)? == 1;
+    let flags = take(bytes).filter(|&flags| flags <= record::flags(true, true).into())?;
     let (mut cash, mut least) = (0, 0);
     slots.clear();
     for _ in 0..take(bytes)? {
@@ -138,5 +138,5 @@ fn take_plain(bytes: &mut &[u8], slots: &mut Vec<Slot>) -> Option<(Standing, u64
             asset => slots.push(record::slot(asset, amount)),
         }
     }
-    (take(bytes)? == 0).then_some((Standing { member, frozen }, cash))
+    (take(bytes)? == 0).then_some((Standing::with_flags(member, flags as u8), cash))
 }

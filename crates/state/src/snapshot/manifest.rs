@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use tallyrun_ledger::Registry;
 use tallyrun_protocol::{Checkpoint, RegistryOutline, StateSummary, codec, skip_list::Ancestry};
 
-use super::parts::{accounts, appointments, instructions, obligations, seen};
-use crate::{State, sections::Sections};
+use super::parts::{accounts, appointments, guards, instructions, obligations, seen};
+use crate::{State, sections};
 
 /// Room in a manifest for the digests of all the segments that there can be, which take 8 MiB, and
 /// of pages with 800 million seen ids, which would take 32 GB of memory. A page of instructions
@@ -41,6 +41,9 @@ pub(super) struct Manifest {
     /// Its bytes follow the others, unless it is empty.
     #[serde(skip)]
     pub later: Later,
+    /// Its bytes follow those of `later`, even empty ones, unless it is empty itself.
+    #[serde(skip)]
+    pub latest: Latest,
 }
 
 /// The digests of the parts that protocol 1 lacks.
@@ -48,6 +51,12 @@ pub(super) struct Manifest {
 pub(super) struct Later {
     pub obligations: obligations::Digests,
     pub appointments: appointments::Digests,
+}
+
+/// The digests of the parts that protocol 2 lacks.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Latest {
+    pub guards: guards::Digests,
 }
 
 impl Manifest {
@@ -63,12 +72,24 @@ impl Manifest {
                 obligations: obligations::Digests::of(state),
                 appointments: appointments::Digests::of(state),
             },
+            latest: Latest { guards: guards::Digests::of(state) },
         }
     }
 
     pub(super) fn to_bytes(&self) -> Vec<u8> {
         let bytes = codec::encode(self);
-        if self.later == Later::default() { bytes } else { codec::encode_into(bytes, &self.later) }
+        self.with_tail(bytes)
+    }
+
+    /// Appends the digests of the later parts, as far as there are any.
+    fn with_tail(&self, bytes: Vec<u8>) -> Vec<u8> {
+        if self.latest != Latest::default() {
+            codec::encode_into(bytes, &(&self.later, &self.latest))
+        } else if self.later != Later::default() {
+            codec::encode_into(bytes, &self.later)
+        } else {
+            bytes
+        }
     }
 
     /// The manifest in these bytes, if it is that of the checkpoint's state.
@@ -83,19 +104,27 @@ impl Manifest {
         let (registry, length) = codec::decode_start(&rest[..room]).ok()?;
         let rest = &rest[length..];
         let (ancestry, length) = codec::decode_start(rest).ok()?;
-        let later = match &rest[length..] {
-            [] => Later::default(),
-            rest => codec::decode(rest).ok().filter(|later| *later != Later::default())?,
+        let tail = &rest[length..];
+        let only_later = || codec::decode(tail).map(|later| (later, Latest::default()));
+        let (later, latest) = match tail {
+            [] => Default::default(),
+            _ => codec::decode(tail).or_else(|_| only_later()).ok()?,
         };
-        let manifest = Self { preface, accounts, seen, instructions, registry, ancestry, later };
+        let manifest =
+            Self { preface, accounts, seen, instructions, registry, ancestry, later, latest };
+        (manifest.with_tail(Vec::new()) == tail).then_some(())?;
         let Later { obligations, appointments } = &manifest.later;
-        let sections =
-            Sections { obligations: obligations.root(), appointments: appointments.root() };
+        let Latest { guards } = &manifest.latest;
+        let roots = sections::Roots {
+            obligations: obligations.root(),
+            appointments: appointments.root(),
+            guards: guards.root(&manifest.registry),
+        };
         let summary = StateSummary {
             accounts: manifest.accounts.count,
             accounts_root: manifest.accounts.root()?,
             registry: manifest.registry.digest(),
-            instructions: sections.fold_into(manifest.instructions.root()),
+            instructions: roots.beside(manifest.instructions.root()).digest(),
             seen: manifest.seen.root(),
         };
         let is_true =

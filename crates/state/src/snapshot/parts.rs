@@ -1,4 +1,4 @@
-//! The parts of a snapshot: the accounts, the seen ids, the instructions, the obligations and the appointments.
+//! The parts of a snapshot: the accounts, the seen ids, the instructions, the obligations, the appointments and the guards.
 //!
 //! Each has a module with four things: the `Digests` that it adds to the manifest, the `chunks` that
 //! it is written as, the `patches` that it adds to a delta, and a `Reader` that checks those and puts them
@@ -11,9 +11,11 @@
 
 pub(super) mod accounts;
 pub(super) mod appointments;
+pub(super) mod guards;
 pub(super) mod instructions;
 pub(super) mod obligations;
 mod page_patch;
+mod paged;
 pub(super) mod seen;
 mod segment_chunk;
 mod segment_patch;
@@ -43,6 +45,7 @@ pub(super) fn chunks_of(state: &mut State) -> Option<Vec<Chunks>> {
         instructions::chunks(state),
         obligations::chunks(state),
         appointments::chunks(state),
+        guards::chunks(state),
     ])
 }
 
@@ -60,6 +63,7 @@ pub(super) fn patches_of(state: &State, log: &ChangeLog, team: Team<'_>) -> Vec<
         instructions::patches(state, log, team),
         obligations::patches(state, log, team),
         appointments::patches(state),
+        guards::patches(state, log, team),
     ]
 }
 
@@ -104,6 +108,7 @@ pub(super) struct Readers {
     instructions: instructions::Reader,
     obligations: obligations::Reader,
     appointments: appointments::Reader,
+    guards: guards::Reader,
 }
 
 impl Readers {
@@ -112,15 +117,16 @@ impl Readers {
         Self {
             accounts: accounts::Reader::new(&manifest.accounts, manifest.registry.assets().len()),
             seen: seen::Reader::new(&manifest.seen),
-            instructions: instructions::Reader::new(&manifest.instructions),
-            obligations: obligations::Reader::new(&manifest.later.obligations),
+            instructions: instructions::Reader::of(&manifest.instructions),
+            obligations: obligations::Reader::of(&manifest.later.obligations),
             appointments: appointments::Reader::new(&manifest.later.appointments),
+            guards: guards::Reader::of(&manifest.latest.guards),
         }
     }
 
-    pub(super) fn list(&self) -> [&dyn PartReader; 5] {
-        let Self { accounts, seen, instructions, obligations, appointments } = self;
-        [accounts, seen, instructions, obligations, appointments]
+    pub(super) fn list(&self) -> [&dyn PartReader; 6] {
+        let Self { accounts, seen, instructions, obligations, appointments, guards } = self;
+        [accounts, seen, instructions, obligations, appointments, guards]
     }
 
     /// No chunk may be missing.
@@ -130,12 +136,13 @@ impl Readers {
         checkpoint: Checkpoint,
         manifest: Manifest,
     ) -> State {
-        let Self { accounts, seen, instructions, obligations, appointments } = self;
+        let Self { accounts, seen, instructions, obligations, appointments, guards } = self;
         let mut registry = Arc::unwrap_or_clone(manifest.registry);
         let obligations = obligations.finish();
         registry.restore_clearing(appointments.finish(), obligations.iter());
         let mut accounts = accounts.finish(instructions.finish(), registry);
         accounts.obligations = obligations;
+        accounts.guards = guards.finish();
         let seen = seen.finish(checkpoint.time);
         State::assemble(network, checkpoint, manifest.ancestry, accounts, seen)
     }

@@ -109,7 +109,7 @@ fn no_ending_or_event_takes_more_bytes_than_readers_allow_for_it() {
         Notice::MAX_BYTES_PER_ENDING
     );
 
-    let side = Obligor { account, member: party, mark: Mark::Waived };
+    let side = Obligor { account, member: party, mark: Mark::Waived, withheld: true };
     let obligation = Obligation {
         id: Digest::ZERO,
         low: side,

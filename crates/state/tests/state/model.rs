@@ -3,6 +3,7 @@
 
 mod clearing;
 mod dice;
+mod guards;
 
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
@@ -189,14 +190,14 @@ fn block_at(state: &State, time: u64, closes: bool) -> Block {
 
 #[test]
 fn the_ledger_does_what_its_rules_say() {
-    let (tally, _) = compare(15, None);
+    let (tally, _) = compare(15, None, false);
     let missed = Vec::from_iter(FAILURES.iter().filter(|it| !tally.contains_key(it)));
     assert!(missed.iter().all(|it| matches!(it, MotionsQuota | LedgerFull)), "none was {missed:?}");
 }
 
 #[test]
 fn the_ledger_does_what_its_rules_say_about_obligations() {
-    let (tally, events) = compare(18, Some(0.7));
+    let (tally, events) = compare(18, Some(0.7), false);
     let missed = Vec::from_iter(OF_CLEARING.iter().filter(|outcome| !tally.contains_key(outcome)));
     assert!(
         missed.is_empty() && events.len() == 9,
@@ -204,10 +205,29 @@ fn the_ledger_does_what_its_rules_say_about_obligations() {
     );
 }
 
+#[test]
+fn the_ledger_does_what_its_rules_say_about_turns_ids_and_flags() {
+    let (tally, _) = compare(18, Some(0.5), true);
+    let new = [
+        OutOfTurn,
+        Repeated,
+        IdInUse,
+        Withheld,
+        AlreadyWithheld,
+        NotWithheld,
+        NoConsent,
+        LowersF,
+        NumericName,
+    ];
+    let missed = Vec::from_iter(new.iter().filter(|outcome| !tally.contains_key(outcome)));
+    assert!(missed.is_empty(), "none was {missed:?}");
+}
+
 /// Returns how often each outcome and each kind of event came about.
 fn compare(
     count: u64,
     clearing: Option<f64>,
+    has_guards: bool,
 ) -> (BTreeMap<Outcome, u64>, BTreeMap<&'static str, u64>) {
     let mut events = BTreeMap::new();
     let keys = Vec::from_iter((1..48).map(|seed| SecretKey::from_seed([seed; 32]).public()));
@@ -223,6 +243,7 @@ fn compare(
             sent: Vec::new(),
             dated: Vec::new(),
             clearing,
+            guards: has_guards.then(Default::default),
             upkeep,
             now: 0,
         };
@@ -296,6 +317,10 @@ fn compare(
             restarted = saved.after_block(&mut hasty, &genesis).unwrap_or(restarted);
             assert_eq!(executed.checkpoint.ending, ending);
             check(&model, &hasty, &keys);
+            if has_guards {
+                guards::check(&model, &restarted);
+                guards::check(&model, &hasty);
+            }
             for Ending { instruction: it, end, .. } in notices.iter().flat_map(|it| &it.endings) {
                 if matches!(end, End::Settled { .. }) {
                     let safe_until = date_of(it).map_or(it.valid_until.0, |_| u64::MAX);

@@ -2,7 +2,7 @@
 
 use tallyrun_protocol::{
     AccountId, Appointment, AssetId, Booking, Dated, Instruction, NewMark, Outcome, PartyId,
-    SettlementSet, Side, TradeId, Transaction, Waiver,
+    SettlementSet, Side, TradeId, Transaction, Waiver, Withholding,
     development::{MEMBERS, VENUE},
 };
 
@@ -74,6 +74,14 @@ pub(super) fn cases(
                 )
             };
             vec![case("", &[MEMBER], Pending, Box::new(stop))]
+        }
+        Kind::Withhold => {
+            let withhold = move |nth, _| {
+                Transaction::Withhold(
+                    Withholding { member: MEMBER, obligation: net(nth), on: true }.into(),
+                )
+            };
+            vec![case("", &[MEMBER], Settled, Box::new(withhold))]
         }
         _ => {
             let appoint = |nth: u64, _| {

@@ -1,13 +1,13 @@
 //! The instructions that the ledger keeps, with a chunk for each page.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tallyrun_executor::Team;
 use tallyrun_ledger::Kept;
 use tallyrun_protocol::Digest;
 
-use super::{Chunks, PartReader, Patches, page_patch};
+use super::{Chunks, Patches, page_patch, paged};
 use crate::State;
 use crate::change_log::ChangeLog;
 use crate::instructions::{self, Instructions, Page, PageRoot};
@@ -39,52 +39,28 @@ pub(super) fn patches(state: &State, log: &ChangeLog, team: Team<'_>) -> Patches
     page_patch::encode(&blocks, team, |shard, slot, out| instructions.encode(shard, slot, out))
 }
 
-pub(super) struct Reader {
-    digests: Digests,
-    pages: Vec<OnceLock<(Arc<Page>, PageTree)>>,
-}
+pub(super) type Reader = paged::Reader<(Arc<Page>, PageTree)>;
 
 impl Reader {
-    pub(super) fn new(digests: &Digests) -> Self {
-        let pages = digests.pages.iter().map(|_| OnceLock::new()).collect();
-        Self { digests: digests.clone(), pages }
+    pub(super) fn of(digests: &Digests) -> Self {
+        Self::new(digests.pages.clone())
     }
 
     pub(super) fn finish(self) -> Instructions {
-        let shards = self.digests.pages.iter().map(|&(shard, _)| shard);
-        let pages = self.pages.into_iter().filter_map(OnceLock::into_inner);
-        Instructions::from_pages(shards.zip(pages).collect())
-    }
-
-    fn checked(&self, nth: usize, bytes: &[u8]) -> Option<(Arc<Page>, PageTree)> {
-        let page = Page::from_bytes(bytes)?;
-        let (tree, (_, root)) = (PageTree::new(page.leaves()), self.digests.pages[nth]);
-        (tree.root() == root).then(|| (page.into(), tree))
+        Instructions::from_pages(self.into_pages().collect())
     }
 }
 
-impl PartReader for Reader {
-    fn chunk_count(&self) -> usize {
-        self.pages.len()
+impl paged::Page for (Arc<Page>, PageTree) {
+    type Line = Kept;
+
+    fn from_chunk(bytes: &[u8]) -> Option<Self> {
+        let page = Page::from_bytes(bytes)?;
+        let tree = PageTree::new(page.leaves());
+        Some((page.into(), tree))
     }
 
-    fn has(&self, nth: usize) -> bool {
-        self.pages[nth].get().is_some()
-    }
-
-    fn check(&self, nth: usize, bytes: &[u8]) -> bool {
-        self.checked(nth, bytes).is_some()
-    }
-
-    fn add(&self, nth: usize, bytes: &[u8]) -> bool {
-        self.checked(nth, bytes).map(|page| self.pages[nth].get_or_init(|| page)).is_some()
-    }
-
-    fn keys(&self) -> Vec<u128> {
-        page_patch::keys(&self.digests.pages)
-    }
-
-    fn patched(&self, _nth: usize, contents: &[u8], patches: &[Vec<u8>]) -> Option<Vec<u8>> {
-        page_patch::apply::<Kept>(contents, patches)
+    fn root(&self) -> Digest {
+        self.1.root()
     }
 }

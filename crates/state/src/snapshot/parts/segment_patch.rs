@@ -4,8 +4,6 @@
 //! however much else the account holds.
 
 use foldhash::{HashSet, HashSetExt};
-use tallyrun_ledger::Standing;
-use tallyrun_protocol::PartyId;
 
 use crate::segment::{self, Segment};
 use crate::shard::{Place, STANDING, Written};
@@ -53,8 +51,7 @@ pub(super) fn apply(mut patch: &[u8], segment: &mut Segment, len: usize) -> Opti
             continue;
         }
         if asset == STANDING {
-            let standing = Standing { member: PartyId(amount >> 1), frozen: amount & 1 == 1 };
-            segment.set_standing(offset, standing);
+            segment.set_standing(offset, crate::shard::unpack(amount));
         } else {
             segment.set_balance(offset, asset, amount);
         }

@@ -17,6 +17,8 @@ pub(super) struct Dice {
     pub dated: Vec<DatedInstruction>,
     /// The share of transactions that concern obligations, if any do.
     pub clearing: Option<f64>,
+    /// Absent unless turns, ids and flags are drawn too.
+    pub guards: Option<super::guards::Drawn>,
     pub upkeep: f64,
     /// The time of the block that is being drawn.
     pub now: u64,
@@ -298,6 +300,7 @@ impl Dice {
                 }
             }
             entries.last_mut().unwrap().linked = false;
+            let entries = self.guard(model, entries);
             let expiry = Timestamp(now + self.rng.random_range(0..4_000));
             let signatures = vec![Signature([0; 64]); signers.len()];
             let mut signers = Vec::from_iter(signers);
