@@ -3,6 +3,11 @@
 //! Its attack needs a link to fail between two messages, and no fault of a scenario is that exact. So it sends
 //! an order, which passes for a probe, to a wrapper around each honest validator. That only drops messages.
 
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
+
 use tallyrun_consensus::{Message, Now};
 use tallyrun_node::{Interceptor, Outgoing};
 use tallyrun_protocol::ValidatorId;
@@ -12,11 +17,17 @@ const MARK: u64 = 0x5e7e_7a9c;
 /// The bits below this one stand for seats.
 const SPARES_LANES: u64 = 1 << 31;
 
-/// The last order.
-#[derive(Default)]
-pub struct Severance(u64);
+pub struct Severance {
+    last_order: u64,
+    /// Once the scenario sets this, no message is lost, whatever the liar orders.
+    is_over: Arc<AtomicBool>,
+}
 
 impl Severance {
+    pub fn until(is_over: Arc<AtomicBool>) -> Self {
+        Self { last_order: 0, is_over }
+    }
+
     /// Nothing that its receiver's core sends reaches these peers.
     pub(super) fn cut(peers: &[ValidatorId]) -> Message {
         Self::order(peers, 0)
@@ -42,14 +53,17 @@ impl Interceptor for Severance {
         if let &Message::Probe { nonce } = message
             && nonce >> 32 == MARK
         {
-            self.0 = nonce;
+            self.last_order = nonce;
         }
     }
 
     fn send(&mut self, _: Now, mut outgoing: Vec<Outgoing>) -> Vec<Outgoing> {
+        if self.is_over.load(Relaxed) {
+            return outgoing;
+        }
         for Outgoing { to, message, .. } in &mut outgoing {
-            if self.0 & SPARES_LANES == 0 || !is_of_lanes(message) {
-                to.retain(|id| self.0 & 1 << id.0 == 0);
+            if self.last_order & SPARES_LANES == 0 || !is_of_lanes(message) {
+                to.retain(|id| self.last_order & 1 << id.0 == 0);
             }
         }
         outgoing
