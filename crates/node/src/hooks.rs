@@ -3,10 +3,10 @@
 use axum::Router;
 use bytes::Bytes;
 use tallyrun_consensus::{Message, Now};
-use tallyrun_net::BlackHoles;
+use tallyrun_net::{BlackHoles, Sender};
 use tallyrun_protocol::{Block, Envelope, Height, Urgency, ValidatorId};
 
-use crate::frames::backfill::Request;
+use crate::frames::{backfill::Request, peer_message::PeerMessage};
 
 pub type Hook<T> = Option<Box<T>>;
 
@@ -18,9 +18,12 @@ pub struct Hooks {
     pub router: Hook<dyn FnOnce(Router) -> Router + Send>,
     /// Is handed the means to cut this validator's links.
     pub black_holes: Hook<dyn FnOnce(BlackHoles) + Send>,
+    /// Is handed the means to send any frame.
+    pub links: Hook<dyn FnOnce(Sender) + Send>,
     /// Peers that ask for an offer, or to fill a gap, are told that it holds nothing up to this height.
     pub hides_up_to: Height,
     pub before_history: Hook<BeforeHistory>,
+    pub before_answer: Hook<BeforeAnswer>,
     /// It avoids a second state in memory, as if it had millions of accounts.
     pub takes_state_for_large: bool,
 }
@@ -31,6 +34,9 @@ pub type BeforeBlock = dyn FnMut(&Block, &mut Vec<Envelope>) + Send;
 
 /// Turns a peer's request for skipped history into the one that is answered, if any is.
 pub type BeforeHistory = dyn FnMut(Request) -> Option<Request> + Send;
+
+/// Turns each answer to a peer into the one that is sent.
+pub type BeforeAnswer = dyn FnMut(PeerMessage) -> PeerMessage + Send;
 
 /// Stands between the consensus core and the links, on the ordering thread.
 pub trait Interceptor: Send {
