@@ -30,11 +30,11 @@ def test_a_dividend_and_a_split_are_paid_once_and_follow_the_open_trades(desk, d
     desk.send([t.Issue(account, share, amount) for account, amount in issued.items()], ISSUER)
     desk.fund({(agent, t.CASH): 1_000_00, (buyer, t.CASH): 1_000_00})
 
-    def agree(trade: str, quantity: int) -> bytes:
+    def agree(trade: str, quantity: int, date: int = 0) -> bytes:
         terms = (share, quantity, quantity, f"{trade}@{desk.date}", desk.date)
         sale = t.Instruction(3, t.Side.DELIVER, seller, 2, *terms)
         purchase = t.Instruction(2, t.Side.RECEIVE, buyer, 3, *terms)
-        desk.send([sale.dated(0), purchase.dated(0)], 2, 3)
+        desk.send([sale.dated(date), purchase.dated(date)], 2, 3)
         return t.Obligation.id_of_trade((2, 3), sale.trade).hex()
 
     # At the record time the seller owes 60 of this trade, 30 of a net, and 10 to its other account.
@@ -46,6 +46,7 @@ def test_a_dividend_and_a_split_are_paid_once_and_follow_the_open_trades(desk, d
     desk.send([net, t.Book(sibling, seller, t.CASH, 10, share, 10, desk.date)], VENUE)
     record_time = desk.client.account(agent).proof.checkpoint.time
     both = f"entitlements ACME --at {record_time} --from {agent} --event Q1 --postgres {database}"
+    both += f" --ex-date {record_time + 1}"
     dividend = f"{both} --rate 0.245 --out dividend"
 
     def refusal(words: str) -> str:
@@ -58,7 +59,7 @@ def test_a_dividend_and_a_split_are_paid_once_and_follow_the_open_trades(desk, d
     desk.run(f"export --until 2 --postgres {database}")
     assert "has not passed" in refusal(dividend)
     desk.run(f"settle {partly}")
-    agree("LATE", 77)
+    agree("LATER", 77, record_time + 1)
     desk.send([net, t.Transfer(small, seller, share, 1)], VENUE, 4)
     desk.run(f"export --once --postgres {database}")
 
@@ -67,6 +68,7 @@ def test_a_dividend_and_a_split_are_paid_once_and_follow_the_open_trades(desk, d
             return [desk.holdings(it).get(asset, 0) for it in (buyer, seller, small, sibling)]
 
         before, report = balances(), desk.json(words)
+        del report["height"]
         *claims, payments = report["files"]
         desk.run(f"submit {payments} {desk.key(1)}")
         for member, file in zip((2, 3), claims, strict=True):

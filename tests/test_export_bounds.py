@@ -32,7 +32,7 @@ def refusal(books: str, query: str) -> str:
     return done.stderr
 
 
-def pay(desk, account: int) -> t.Checkpoint:
+def pay(desk, account: int):
     return desk.send([t.Transfer(account, 9, t.CASH, 1)], account)[0].proof.checkpoint
 
 

@@ -108,7 +108,7 @@ def test_a_clearing_houses_trades_are_not_read_again_for_each_of_its_nets(desk, 
     ask(books, "ANALYZE")
 
     before = rows_read(books)
-    terms = f"S5 --at {time} --rate 0.01 --from 1 --event Q1"
+    terms = f"S5 --at {time} --ex-date {time + 1} --rate 0.01 --from 1 --event Q1"
     desk.run(f"entitlements {terms} --out dividend --postgres {books}")
     trades = ask(books, "SELECT count(*) FROM obligation_trades WHERE kind = 'book'")
     assert int(trades) == len(bookings)

@@ -100,12 +100,12 @@ def test_claims_are_the_same_from_every_export_that_covers_the_record_time(desk,
     early, record_time = snapshot(desk), market.passed_time()
     market.settle(whole)
     market.settle(partly, 200)
-    market.settle(market.trade("LATER", 300))
+    market.settle(market.trade("LATER", 300, record_time + 1))
     market.book(20, seller=1)
 
     def dividend(options, folder):
         url = Books(desk, postgres, options).url
-        terms = f"CO10 --at {record_time} --rate 1 --from 0 --event Q1"
+        terms = f"CO10 --at {record_time} --ex-date {record_time + 1} --rate 1 --from 0 --event Q1"
         return f"entitlements {terms} --postgres {url} --out {folder}"
 
     def claims(options, folder):

@@ -28,7 +28,7 @@ class Company:
         desk.run(f"export --once --postgres {self.books}")
 
     def dividend(self, payer, folder, books=None):
-        terms = f"ACME --at {self.time} --rate 1 --from {payer}"
+        terms = f"ACME --at {self.time} --ex-date {self.time + 1} --rate 1 --from {payer}"
         return f"entitlements {terms} --out {folder} --postgres {books or self.books}"
 
     def pay(self, folder):

@@ -55,18 +55,18 @@ class Office:
             said = await s.insist(*step)
         files = sorted(s.out.glob("*.xml"))
         net.note("advised", member=s.member, h=int(json.loads(said)["height"]), numbers=[int(it.name[:12]) for it in files], confirmed=[confirmed(it) for it in files if "sese.025" in it.name])
-        for at in times:
-            await s.look_back(at)
+        for at, has_ex_date in zip(times, (False, True, False)):
+            await s.look_back(at, has_ex_date)
 
-    async def look_back(s, at):
+    async def look_back(s, at, has_ex_date):
         folder = s.net.dir / f"office-{s.member}-{at}"
         await s.insist("iso", "statements", "--member", s.member, "--until", at, "--out", folder, *(f"--account={it}" for it in accounts_of(s.member)))
-        await s.insist("entitlements", f"id:{SHARE}", "--at", at, "--rate", "3/2", "--in", "id:0", "--from", PAYER, "--event", "outside", "--out", folder)
+        said = await s.insist("entitlements", f"id:{SHARE}", "--at", at, "--rate", "3/2", "--in", "id:0", "--from", PAYER, "--event", "outside", "--out", folder, *("--ex-date", at + 1) * has_ex_date)
         pages = [ElementTree.parse(it) for it in folder.glob("*.semt.002.xml")]
         held = [[int(text(page, "SfkpgAcct/Id")), int(text(it, "OthrId/Id")[1:]), int(text(it, "Unit"))] for page in pages for it in page.iterfind(".//{*}BalForAcct")]
         paid = [[int(it["to"]), int(it["quantity"])] for it in rows(folder / "payments.csv") if int(it["to"]) in accounts_of(s.member)]
-        claims = [[it["kind"], int(it["from"] or it["account"]), int(it["quantity"])] for it in rows(folder / f"claims-{s.member}.csv")]
-        s.net.note("register", member=s.member, at=at, held=sorted(held), paid=sorted(paid), claims=sorted(claims))
+        claims = [[it["kind"], int(it["from"] or it["account"]), int(it["quantity"])] for file in [folder / f"claims-{s.member}.csv", *folder.glob(f"claims-{s.member}-part*.csv")] for it in rows(file)]
+        s.net.note("register", member=s.member, at=at, has_ex_date=has_ex_date, h=int(json.loads(said)["height"]), held=sorted(held), paid=sorted(paid), claims=sorted(claims))
 
 
 async def work(net, psql, url, die_with_parent):
@@ -112,17 +112,43 @@ def judge_advices(advised, blocks, flag, seen):
             flag("P3 a read of the advices has a gap or a repeat", {}, member=office["member"])
 
 
-def judge_register(register, model, flag, seen):
-    """`model` is the serial ledger as it stood at that time."""
-    member, claims = register["member"], []
-    held = sorted([account, *it] for account in accounts_of(member) for it in model.read(account)[0] if it[0])
-    for owed in model.obligations.live.values():
+class Registers:
+    """What each record time should give. Claims go on growing, by late matches, up to the height that the export had."""
+
+    def __init__(s, registers, flag, seen):
+        s.ahead, s.open, s.known, s.flag, s.seen = list(registers), [], set(), flag, seen
+
+    def after_block(s, h, time, next_time, model):
+        """`model` is the serial ledger as that block left it."""
+        live = model.obligations.live
+        new = [live[id] for id in live.keys() - s.known] if s.open else []
+        for register, expected in s.open:
+            expected["claims"] += claims_on([owed for owed in new if owed["settle_at"] <= register["at"]], register["member"])
+        for register in [it for it in s.ahead if next_time is not None and time <= it["at"] < next_time]:
+            held = sorted([account, *it] for account in accounts_of(register["member"]) for it in model.read(account)[0] if it[0])
+            carrying = [owed for owed in live.values() if register["has_ex_date"] or owed["settle_at"] <= register["at"]]
+            paid = [[account, earned(amount)] for account, asset, amount in held if asset == SHARE]
+            s.open.append((register, dict(held=held, paid=paid, claims=claims_on(carrying, register["member"]))))
+        for register, expected in s.open:
+            if register["h"] <= h or next_time is None: judge_register(register, expected, s.flag, s.seen)
+        s.open = [it for it in s.open if it[0]["h"] > h]
+        s.known = set(live) if s.open else set()
+
+
+def claims_on(obligations, member):
+    claims = []
+    for owed in obligations:
         debt = owed["quantity"] if owed["asset"] == SHARE else -owed["cash"] * (owed["currency"] == SHARE)
         debtor, creditor = owed["accounts"][::1 if debt > 0 else -1]
         if earned(abs(debt)) and member in (debtor % 100, creditor % 100):
             kind = "transfer" if debtor % 100 == creditor % 100 else "deliver" if debtor % 100 == member else "receive"
             claims.append([kind, creditor if kind == "receive" else debtor, earned(abs(debt))])
-    expected = dict(held=held, paid=[[account, earned(amount)] for account, asset, amount in held if asset == SHARE], claims=sorted(claims))
+    return claims
+
+
+def judge_register(register, expected, flag, seen):
+    member, held, claims = register["member"], expected["held"], expected["claims"]
+    claims.sort()
     seen.update({"statements compared": len(held), "dividends compared": len(expected["paid"]), "claims compared": len(claims)})
     if differ := {name: [register[name][:5], it[:5]] for name, it in expected.items() if register[name] != it}:
         flag("P3 a read of statements or entitlements differs from the serial ledger", {}, member=member, at=register["at"], differ=differ)

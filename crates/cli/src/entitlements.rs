@@ -1,17 +1,14 @@
 //! `tallyrun entitlements`: a dividend or a split as bulk files.
 //!
-//! The files depend only on the arguments and on the ledger's past. So a second run writes the same ones, and
-//! their journals keep `tallyrun submit` from paying again.
+//! Each row depends only on the arguments and on the ledger's past. So a second run writes the same rows, and adds
+//! only the claims on trades that have matched since.
 
+mod carrying;
+mod claims;
+mod folder;
 mod twins;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    fmt::Write,
-    fs,
-    path::{Path, PathBuf},
-    str::FromStr,
-};
+use std::{collections::HashSet, fmt::Write, path::PathBuf, str::FromStr};
 
 use anyhow::{Context, Error, Result, bail, ensure};
 use clap::builder::NonEmptyStringValueParser;
@@ -19,15 +16,18 @@ use serde_json::json;
 use tallyrun_export::{DatabaseUrl, Debt, Holder};
 use tallyrun_protocol::{AccountId, AssetId, Digest, Instruction, Timestamp};
 
-use self::twins::{Dividend, Stems};
+use self::{
+    carrying::Carrying,
+    claims::{CLAIM, Claim, Corrections, Members},
+    folder::Folder,
+    twins::{Dividend, Stems},
+};
 use crate::{
     assets::{self, Assets, Unit},
-    dates::SettlementDate,
-    files,
+    dates::{self, SettlementDate},
     instructions::show_exact_time,
-    obligations,
     output::{Exit, Output},
-    session::{Connection, Session},
+    session::Connection,
 };
 
 /// So many characters of a claim's reference do not depend on the dividend's name.
@@ -35,8 +35,9 @@ const CLAIM_STEM: usize = 21;
 
 /// Work out a dividend or a split from the export, and write the files that pay it. It sends nothing
 ///
-/// FOLDER/payments.csv pays each account for what it held at the record time, rounded down. A seller that still
-/// owed the asset then owes its buyer the same, so FOLDER/claims-N.csv has member N's side of each such claim.
+/// FOLDER/payments.csv pays each account for what it held at the record time, rounded down. A seller that was
+/// to deliver by then, and had not, owes its buyer the same, so FOLDER/claims-N.csv has member N's side of each such
+/// claim. Run it again for trades that match later, which go into claims-N-part2.csv and so on.
 /// Send each file with `tallyrun submit`, and keep the folder: its journals are what prevents a second payment.
 #[derive(clap::Args)]
 #[command(after_help = "Example:
@@ -68,6 +69,12 @@ pub(crate) struct Args {
     /// It is not the one with this time and rate that was written or paid before under another name, or under none
     #[arg(long)]
     another: bool,
+    #[command(flatten)]
+    carrying: Carrying,
+    /// Write only FOLDER/corrections-N.csv, with the claims that the ledger lacks and the repayment of wrong ones.
+    /// DATE is the last day for sending them, at most 30 days ahead, and both members must give the same
+    #[arg(long, value_name = "DATE", value_parser = dates::deadline)]
+    correct: Option<Timestamp>,
     /// Where to write the files
     #[arg(long, value_name = "FOLDER")]
     out: PathBuf,
@@ -129,8 +136,14 @@ struct Distribution {
     terms: Digest,
     /// What its name, if it has one, adds to each reference.
     suffix: String,
-    /// By name.
-    files: BTreeMap<String, String>,
+}
+
+#[derive(Default)]
+struct Payments {
+    /// Absent if there are none.
+    file: Option<String>,
+    count: u64,
+    sum: u128,
 }
 
 pub(crate) async fn run(args: Args, output: Output) -> Result<Exit> {
@@ -146,9 +159,13 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<Exit> {
     let payer = session.account(args.from).await?.state.account;
     ensure!(payer.is_some(), "there is no account {}", args.from);
     let record_time = args.at.end();
+    args.carrying.check_ex_date(record_time)?;
     let database = args.postgres.database()?;
     let export = database.read(&session.client, None, session.timeout).await?;
-    let register = export.register(held.asset, record_time).await?;
+    let register = export
+        .register(held.asset, record_time, args.carrying.ex_date, &args.carrying.named())
+        .await?;
+    args.carrying.check_names(&register.debts)?;
     let rate = args
         .rate
         .scaled(paid.decimals(), held.decimals())
@@ -156,24 +173,23 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<Exit> {
     let terms =
         Digest::of("distribution", &(held.asset, paid.asset, record_time, rate.paid, rate.per));
     let suffix = args.event.as_deref().map(twins::suffix).unwrap_or_default();
-    let mut distribution = Distribution {
-        rate,
-        paid_in: paid.asset,
-        record_time,
-        terms,
-        suffix,
-        files: BTreeMap::new(),
-    };
+    let distribution = Distribution { rate, paid_in: paid.asset, record_time, terms, suffix };
 
     let all_held = register.holders.iter().map(|holder| holder.amount).sum();
     let due = rate.of(all_held)?;
     let (own, others): (Vec<Holder>, Vec<_>) =
         register.holders.iter().partition(|holder| holder.account == args.from);
     let kept = own.first().map_or(Ok(0), |holder| rate.of(holder.amount))?;
-    let (payments, sum) = distribution.pay(args.from, &others)?;
-    let claims = distribution.claim(&register.debts, &session).await?;
-    let has_begun = distribution.has_begun_in(&args.out)?;
-    let stems = distribution.stems(&register.debts);
+    let Payments { file, count: payments, sum } = distribution.pay(args.from, &others)?;
+    let on_each_debt = distribution.claims(&register.debts, &args.carrying)?;
+    let claims = Vec::from_iter(on_each_debt.iter().filter(|claim| claim.amount != 0).cloned());
+    let mut folder = Folder::read(&args.out)?;
+    folder.check(
+        file.as_deref(),
+        &HashSet::from_iter(on_each_debt.iter().flat_map(Claim::references)),
+    )?;
+    let has_begun = folder.has_begun();
+    let stems = distribution.stems(&on_each_debt);
     let dividend = Dividend { id: terms, stems };
     ensure!(
         args.event.is_some() || has_begun || args.same,
@@ -190,16 +206,41 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<Exit> {
              that way, or all of it would be paid twice. If it is another, give --another"
         );
     }
+    let mut corrections = None;
+    if let Some(until) = args.correct {
+        ensure!(
+            (export.end.time..export.end.time + Instruction::MAX_REMEMBERED_MS).contains(&until),
+            "--correct needs a day within 30 days after the export's last block, which is of {}",
+            show_exact_time(export.end.time)
+        );
+        let members = Members::of(&on_each_debt, &session).await?;
+        let found = Corrections::of(&on_each_debt, &members, paid.asset, until, &export).await?;
+        folder.add_corrections(&members.rows(&found.claims, paid.asset, record_time));
+        corrections = Some(found);
+    } else {
+        folder.add_payments(file);
+        folder.add_claims(&Members::of(&claims, &session).await?.rows(
+            &claims,
+            paid.asset,
+            record_time,
+        ))?;
+    }
     dividend.remember(args.event.as_deref(), session.memory)?;
-    let part = export.member;
+    let (part, end) = (export.member, export.end);
     export.close().await;
-    let paths = distribution.write(&args.out)?;
+    let written = folder.write()?;
 
+    let late = claims.iter().filter(|claim| claim.is_late).count();
+    let is_left_out =
+        |(debt, claim): &(&Debt, &Claim)| debt.settle_at > record_time && claim.amount == 0;
+    let later = register.debts.iter().zip(&on_each_debt).filter(is_left_out).count();
+    let claims = claims.len();
     let rounding = due - sum - kept;
     let show = |amount| assets.show_wide(paid.asset, amount);
     let mut text = format!(
         "{} accounts held {} at {}, which earns {}\npayments: {payments}, of {} in all\n\
-         the paying account's own: {}\nleft over by rounding down: {}\nclaims on open trades: {claims}",
+         the paying account's own: {}\nleft over by rounding down: {}\nclaims on open trades: {claims}\n\
+         claims among them on late matches, up to {}: {late}\nlater obligations without a claim: {later}",
         register.holders.len(),
         assets.show_wide(held.asset, all_held),
         show_exact_time(record_time),
@@ -207,16 +248,29 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<Exit> {
         show(sum),
         show(kept),
         show(rounding),
+        show_exact_time(end.time),
     );
+    if let Some(Corrections { claims, to_waive }) = &corrections {
+        write!(text, "\ncorrections that the ledger lacks: {}", claims.len())?;
+        for id in to_waive {
+            write!(text, "\nthe wrong claim {id} still stands: waive it, and then run this again")?;
+        }
+    }
     text.extend(part.map(|member| {
         format!("\nthis is only the part of member {member}, so the files lack what concerns others alone")
     }));
-    text.extend(paths.iter().map(|path| format!("\n  {}", path.display())));
+    for (path, is_new) in &written {
+        write!(text, "\n  {}{}", path.display(), if *is_new && has_begun { " (new)" } else { "" })?;
+    }
+    let paths = Vec::from_iter(written.iter().map(|(path, _)| path));
     let [all_held, due, sum, kept, rounding] =
         [all_held, due, sum, kept, rounding].map(|amount| amount.to_string());
     let value = json!({
         "record_time": record_time, "held": all_held, "due": due, "payments": payments, "paid": sum,
         "kept": kept, "rounding": rounding, "claims": claims, "files": paths, "member": part,
+        "height": end.height, "late_claims": late, "later_obligations": later,
+        "corrections": corrections.as_ref().map(|found| found.claims.len()),
+        "to_waive": corrections.as_ref().map(|found| &found.to_waive),
     });
     output.print(&value, text);
     Ok(Exit::Done)
@@ -227,111 +281,39 @@ impl Distribution {
         format!("ENT-{:.12}", self.terms.to_string())
     }
 
-    /// The reference that the claim on this obligation has without a name.
-    fn plain_claim(&self, obligation: Digest) -> String {
-        format!("CLAIM-{:.24}", Digest::of("claim", &(self.terms, obligation)).to_string())
-    }
-
-    fn stems(&self, debts: &[Debt]) -> Stems {
-        let earning = debts.iter().filter(|debt| self.rate.of(debt.amount).is_ok_and(|it| it > 0));
-        let claims = earning.map(|debt| self.plain_claim(debt.obligation)[..CLAIM_STEM].into());
+    fn stems(&self, claims: &[Claim]) -> Stems {
+        let claims = claims.iter().map(|claim| claim.reference[..CLAIM_STEM].into());
         Stems { payment: self.payment_stem(), claims: claims.collect() }
     }
 
-    /// Returns how many payments there are, and their sum.
-    fn pay(&mut self, from: AccountId, holders: &[Holder]) -> Result<(u64, u128)> {
+    fn pay(&self, from: AccountId, holders: &[Holder]) -> Result<Payments> {
         let reference = self.payment_stem() + &self.suffix;
         let asset = self.paid_in;
-        let mut count = 0;
-        let mut sum = 0;
+        let mut payments = Payments::default();
         for &Holder { account: to, amount: held } in holders {
             let amount @ 1.. = self.rate.of(held)? else { continue };
-            let file = self.file("payments.csv".into(), "kind,from,to,asset,quantity,reference\n");
+            let file = payments
+                .file
+                .get_or_insert_with(|| "kind,from,to,asset,quantity,reference\n".into());
             writeln!(file, "transfer,{from},{to},id:{asset},{amount},{reference}")?;
-            count += 1;
-            sum += amount;
+            payments.count += 1;
+            payments.sum += amount;
         }
-        Ok((count, sum))
+        Ok(payments)
     }
 
-    /// Each claim is a dated payment whose trade id both members arrive at by themselves. Between two accounts of
-    /// one member it is a transfer.
-    async fn claim(&mut self, debts: &[Debt], session: &Session) -> Result<u64> {
-        const HEADER: &str = "kind,from,to,member,account,counterparty,trade,valid_until,settle_on,cash,asset,quantity,reference\n";
-        let ids = BTreeSet::from_iter(debts.iter().flat_map(|debt| [debt.from, debt.to]));
-        let accounts = obligations::accounts(ids.into_iter(), session).await?;
-        let member_of = |id| {
-            Ok::<_, Error>(
-                accounts
-                    .get(&id)
-                    .context("the export names an account that does not exist")?
-                    .member,
-            )
+    /// One for each debt, even if it comes to nothing.
+    fn claims(&self, debts: &[Debt], carrying: &Carrying) -> Result<Vec<Claim>> {
+        let claim_on = |debt: &Debt| {
+            let units = carrying.units(debt, self.record_time)?;
+            let amount = units.signum() * self.rate.of(units.unsigned_abs())?.cast_signed();
+            let id = Digest::of("claim", &(self.terms, debt.obligation));
+            let mut reference = format!("{CLAIM}{:.24}", id.to_string());
+            reference.replace_range(CLAIM_STEM..CLAIM_STEM + self.suffix.len(), &self.suffix);
+            Ok(Claim::new(debt, reference, amount, self.record_time))
         };
-        let settle_on = self.record_time;
-        let until = settle_on + (Instruction::MAX_REMEMBERED_MS - Timestamp::DAY_MS);
-        let mut count = 0;
-        for &Debt { obligation, from, to, amount } in debts {
-            let amount @ 1.. = self.rate.of(amount)? else { continue };
-            count += 1;
-            let mut name = self.plain_claim(obligation);
-            name.replace_range(CLAIM_STEM..CLAIM_STEM + self.suffix.len(), &self.suffix);
-            let rest = format!("id:{},{amount},{name}", self.paid_in);
-            let (debtor, creditor) = (member_of(from)?, member_of(to)?);
-            if debtor == creditor {
-                let file = self.file(format!("claims-{debtor}.csv"), HEADER);
-                writeln!(file, "transfer,{from},{to},,,,,,,,{rest}")?;
-                continue;
-            }
-            for (kind, member, account, other) in
-                [("deliver", debtor, from, creditor), ("receive", creditor, to, debtor)]
-            {
-                let file = self.file(format!("claims-{member}.csv"), HEADER);
-                writeln!(
-                    file,
-                    "{kind},,,{member},{account},{other},{name}@{until},{until},{settle_on},free,{rest}"
-                )?;
-            }
-        }
-        Ok(count)
+        debts.iter().map(claim_on).collect()
     }
-
-    fn file(&mut self, name: String, header: &str) -> &mut String {
-        self.files.entry(name).or_insert_with(|| header.into())
-    }
-
-    fn files_in(&self, folder: &Path) -> impl Iterator<Item = (PathBuf, &[u8])> {
-        self.files.iter().map(move |(name, text)| (folder.join(name), text.as_bytes()))
-    }
-
-    /// Whether any of its files is there. It fails if one differs.
-    fn has_begun_in(&self, folder: &Path) -> Result<bool> {
-        let present = Vec::from_iter(self.files_in(folder).filter(|(path, _)| path.exists()));
-        present.iter().try_for_each(|(path, bytes)| check_same(path, bytes))?;
-        Ok(!present.is_empty())
-    }
-
-    fn write(&self, folder: &Path) -> Result<Vec<PathBuf>> {
-        fs::create_dir_all(folder)
-            .with_context(|| format!("cannot create {}", folder.display()))?;
-        for (path, bytes) in self.files_in(folder) {
-            if !files::create(&path, bytes)? {
-                check_same(&path, bytes)?;
-            }
-        }
-        Ok(self.files_in(folder).map(|(path, _)| path).collect())
-    }
-}
-
-/// A file that differs may be partly paid, so none is ever replaced.
-fn check_same(path: &Path, bytes: &[u8]) -> Result<()> {
-    ensure!(
-        files::read(path)? == bytes,
-        "{} is there already, and differs. If it was ever submitted, its rows may be paid, and a new file \
-         would pay them again. Give another --out only for another dividend or split, with its own --event",
-        path.display()
-    );
-    Ok(())
 }
 
 #[cfg(test)]

@@ -1,0 +1,154 @@
+//! The files of one dividend or split. Any that is there may be partly paid, so none is ever changed, and claims
+//! that a later run finds go into a further file.
+
+use std::{
+    collections::{BTreeMap, HashSet},
+    fs,
+    io::ErrorKind,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use tallyrun_protocol::PartyId;
+
+use super::claims::{HEADER, Row, Rows};
+use crate::files;
+
+const PAYMENTS: &str = "payments.csv";
+const CLAIMS: &str = "claims";
+const CORRECTIONS: &str = "corrections";
+
+pub(super) struct Folder {
+    path: PathBuf,
+    /// By name, as are the next.
+    present: BTreeMap<String, String>,
+    /// Those that this run stands for, whether they are present or not.
+    wanted: BTreeMap<String, String>,
+}
+
+fn file_name(kind: &str, member: PartyId, part: u32) -> String {
+    match part {
+        1 => format!("{kind}-{member}.csv"),
+        _ => format!("{kind}-{member}-part{part}.csv"),
+    }
+}
+
+fn member_of(kind: &str, name: &str) -> Option<PartyId> {
+    let middle = name.strip_prefix(kind)?.strip_prefix('-')?.strip_suffix(".csv")?;
+    let (member, part) = middle.split_once("-part").unwrap_or((middle, "1"));
+    part.parse::<u32>().ok().and(member.parse().ok())
+}
+
+fn reference(line: &str) -> &str {
+    line.rsplit(',').next().unwrap_or_default()
+}
+
+fn differs(path: &Path) -> String {
+    format!(
+        "{} is there already, and differs. If it was ever submitted, its rows may be paid, and a new file \
+         would pay them again. Give another --out only for another dividend or split, with its own --event",
+        path.display()
+    )
+}
+
+impl Folder {
+    pub(super) fn read(path: &Path) -> Result<Self> {
+        let unreadable = || format!("cannot read {}", path.display());
+        let entries = match fs::read_dir(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+            entries => entries.and_then(Iterator::collect).with_context(unreadable)?,
+        };
+        let mut present = BTreeMap::new();
+        for entry in entries {
+            let name = entry.file_name().to_string_lossy().into_owned();
+            if name == PAYMENTS
+                || member_of(CLAIMS, &name).or(member_of(CORRECTIONS, &name)).is_some()
+            {
+                present.insert(name, String::from_utf8_lossy(&files::read(&entry.path())?).into());
+            }
+        }
+        Ok(Self { path: path.into(), present, wanted: BTreeMap::new() })
+    }
+
+    pub(super) fn has_begun(&self) -> bool {
+        !self.present.is_empty()
+    }
+
+    /// Fails if the folder is another dividend's. This one has these payments, and its claims have these references.
+    pub(super) fn check(&self, payments: Option<&str>, references: &HashSet<String>) -> Result<()> {
+        for (name, text) in &self.present {
+            let is_its_own = match name.as_str() {
+                PAYMENTS => Some(text.as_str()) == payments,
+                _ => text.lines().skip(1).all(|line| references.contains(reference(line))),
+            };
+            ensure!(is_its_own, differs(&self.path.join(name)));
+        }
+        Ok(())
+    }
+
+    pub(super) fn add_payments(&mut self, payments: Option<String>) {
+        self.wanted.extend(payments.map(|text| (PAYMENTS.into(), text)));
+    }
+
+    /// Fails if a file has a claim that is not among these.
+    pub(super) fn add_claims(&mut self, rows: &Rows) -> Result<()> {
+        let due = HashSet::<&str>::from_iter(rows.values().flatten().map(|row| row.line.as_str()));
+        for (name, text) in
+            self.present.iter().filter(|(name, _)| member_of(CLAIMS, name).is_some())
+        {
+            if let Some(line) = text.lines().skip(1).find(|line| !due.contains(line)) {
+                bail!(
+                    "{} has {}, which is not due as it is written there. If the file was worked out with \
+                     --ex-date, --cum or --ex, give the same again. Otherwise remove it if it was never \
+                     submitted, or else give --correct",
+                    self.path.join(name).display(),
+                    tallyrun_protocol::printable(reference(line)),
+                );
+            }
+        }
+        self.add(CLAIMS, rows);
+        Ok(())
+    }
+
+    pub(super) fn add_corrections(&mut self, rows: &Rows) {
+        self.add(CORRECTIONS, rows);
+    }
+
+    fn add(&mut self, kind: &str, rows: &Rows) {
+        let mut written = HashSet::new();
+        for (name, text) in &self.present {
+            let Some(member) = member_of(kind, name) else { continue };
+            written.extend(text.lines().skip(1).map(|line| (member, reference(line))));
+            self.wanted.insert(name.clone(), text.clone());
+        }
+        for (&member, rows) in rows {
+            let is_new = |row: &&Row| !written.contains(&(member, reference(&row.line)));
+            let new = Vec::from_iter(rows.iter().filter(is_new));
+            // A file with transfers is paid once because it is the same file, whenever it is worked out.
+            let has_transfers = new.iter().any(|row| row.is_transfer);
+            let (late, others): (Vec<&Row>, _) =
+                new.iter().partition(|row| has_transfers && row.is_late);
+            for rows in [others, late].into_iter().filter(|rows| !rows.is_empty()) {
+                let mut names = (1..).map(|part| file_name(kind, member, part));
+                let name = names
+                    .find(|name| !self.wanted.contains_key(name))
+                    .expect("there is no end to them");
+                let lines = Vec::from_iter(rows.iter().map(|row| row.line.as_str()));
+                self.wanted.insert(name, format!("{HEADER}\n{}\n", lines.join("\n")));
+            }
+        }
+    }
+
+    /// Returns each file that this run stands for, and whether it is new.
+    pub(super) fn write(&self) -> Result<Vec<(PathBuf, bool)>> {
+        fs::create_dir_all(&self.path)
+            .with_context(|| format!("cannot create {}", self.path.display()))?;
+        let write = |(name, text): (&String, &String)| {
+            let path = self.path.join(name);
+            let is_new = files::create(&path, text.as_bytes())?;
+            ensure!(is_new || files::read(&path)? == text.as_bytes(), differs(&path));
+            Ok((path, is_new))
+        };
+        self.wanted.iter().map(write).collect()
+    }
+}
