@@ -66,6 +66,14 @@ pub(crate) struct Terms {
         help_heading = "Settling on a date"
     )]
     whole: bool,
+    /// Let it match, but not settle until you run `tallyrun withhold --release`
+    #[arg(
+        long,
+        requires = "settle_on",
+        conflicts_with = "net",
+        help_heading = "Settling on a date"
+    )]
+    withhold: bool,
     /// A higher one replaces your pending side of this trade, unless that is valid for longer [default: 0]
     #[arg(long, value_name = "N", requires = "settle_on", help_heading = "Settling on a date")]
     revision: Option<u8>,
@@ -140,6 +148,7 @@ impl Terms {
             currency: currency.asset,
             net: self.net,
             whole: self.whole,
+            withheld: self.withhold,
             revision: self.revision.unwrap_or(0),
         };
         Ok(Transaction::InstructDated(instruction.dated(dated).into()))
@@ -204,10 +213,11 @@ pub(crate) fn describe(
         0 => "free of payment".into(),
         _ => format!("against {}", assets.show(currency, cash)),
     };
-    if let Some(&Dated { settle_at, net, whole, revision, currency: _ }) = dated {
+    if let Some(&Dated { settle_at, net, whole, revision, withheld, currency: _ }) = dated {
         payment += &format!(", to settle at {}", show_exact_time(settle_at));
         payment.extend(net.then_some(", netted"));
         payment.extend(whole.then_some(", not in parts"));
+        payment.extend(withheld.then_some(", withheld"));
         payment.extend((revision > 0).then(|| format!(", revision {revision}")));
     }
     let (hold, until) = (if hold { ", with a hold," } else { "," }, show_time(valid_until));

@@ -25,55 +25,105 @@ pub(crate) struct Consent {
 }
 
 impl Consent {
-    /// To be called before the transactions are signed, and before a draft that was signed earlier is sent.
+    /// To be called before a decision is signed. If it lowers f, and may, it is given the form that says how far.
+    pub(crate) async fn apply(
+        &self,
+        transaction: &mut Transaction,
+        session: &Session,
+    ) -> Result<()> {
+        let fall = self.judge(changes_of_seats(transaction), session).await?;
+        if let Some(least_f) = fall.filter(|_| ledger_checks_f(session))
+            && let Transaction::Propose { decision } | Transaction::Approve { decision, .. } =
+                transaction
+            && let Decision::Reconfigure { change } = &mut **decision
+        {
+            *change = lowering_f(change.clone(), least_f.try_into()?);
+        }
+        Ok(())
+    }
+
+    /// To be called before a draft is signed, and before one that was signed earlier is sent.
     pub(crate) async fn check<'a>(
         &self,
         transactions: impl IntoIterator<Item = &'a Transaction>,
         session: &Session,
     ) -> Result<()> {
-        let each = transactions.into_iter().map(changes_of_seats);
-        let changes = Vec::from_iter(each.filter(|changes| could_shrink(changes)).flatten());
-        if changes.is_empty() {
-            return Ok(());
+        let shrinking = transactions
+            .into_iter()
+            .filter(|&transaction| could_shrink(&changes_of_seats(transaction)));
+        let shrinking = Vec::from_iter(shrinking);
+        let changes = shrinking.iter().copied().flat_map(changes_of_seats).collect();
+        let least_f =
+            shrinking.into_iter().filter_map(|transaction| change_in(transaction)?.least_f()).min();
+        let fall = self.judge(changes, session).await?;
+        ensure!(
+            least_f.is_none() || self.allow_lower_f,
+            "this accepts a fall of f to {}; to agree to that, add --allow-lower-f",
+            least_f.unwrap_or_default()
+        );
+        let is_accepted = |f_after| least_f.is_some_and(|least| least <= f_after);
+        ensure!(
+            fall.is_none_or(is_accepted) || !ledger_checks_f(session),
+            "the ledger would refuse this, since it does not accept that fall of f; write it again \
+             with `tallyrun govern --allow-lower-f`"
+        );
+        Ok(())
+    }
+
+    /// Returns the f to which these changes lower it, if they do.
+    async fn judge(
+        &self,
+        changes: Vec<(ValidatorId, SeatStatus)>,
+        session: &Session,
+    ) -> Result<Option<usize>> {
+        if !could_shrink(&changes) {
+            return Ok(None);
         }
-        if let Err(error) = self.learn_the_validators(session).await {
+        let fall = || {
+            let before = session.client.committee().record().clone();
+            let mut after = EpochRecord::clone(&before);
+            for &(id, status) in &changes {
+                if let Some(seat) = after.seats.get_mut(id.index()) {
+                    seat.status = status;
+                }
+            }
+            let words = format!("this lowers f from {} to {}", describe(&before), describe(&after));
+            (after.max_faulty() < before.max_faulty()).then_some((after.max_faulty(), words))
+        };
+        if let Err(error) = self.learn_the_validators(|| fall().is_some(), session).await {
             let unknown = "this may lower f, and the present validators are not known";
             ensure!(self.allow_lower_f, "{unknown} ({error:#}); try again, or add --allow-lower-f");
             output::note(unknown);
-            return Ok(());
         }
-        let committee = session.client.committee();
-        let before = committee.record();
-        let mut after = before.clone();
-        for (id, status) in changes {
-            if let Some(seat) = after.seats.get_mut(id.index()) {
-                seat.status = status;
-            }
-        }
-        if after.max_faulty() < before.max_faulty() {
-            let fall = format!("this lowers f from {} to {}", describe(before), describe(&after));
-            ensure!(
-                self.allow_lower_f,
-                "{fall}, and more liars than f can fork the chain; add a validator in the same \
-                 change or before it, or add --allow-lower-f"
-            );
-            output::note(fall);
-        }
-        Ok(())
+        let Some((f_after, fall)) = fall() else { return Ok(None) };
+        ensure!(
+            self.allow_lower_f,
+            "{fall}, and more liars than f can fork the chain; add a validator in the same \
+             change or before it, or add --allow-lower-f"
+        );
+        output::note(fall);
+        Ok(Some(f_after))
     }
 
     /// A proven read brings the present epoch. But a change that is decided shows in checkpoints only
     /// after its notice, so this reads on until all that was decided before the call is in force.
-    async fn learn_the_validators(&self, session: &Session) -> Result<()> {
+    async fn learn_the_validators(
+        &self,
+        f_falls: impl Fn() -> bool,
+        session: &Session,
+    ) -> Result<()> {
         let Session { client, timeout, .. } = session;
         let read = async |least| {
             anyhow::Ok(
                 *client.account_from(AccountId(0), least, *timeout).await?.proof.checkpoint(),
             )
         };
-        // Whoever has agreed to a fall need not wait, and may be expelling a thief.
+        // Whoever has agreed to a fall may be expelling a thief, and waits only to learn how far it goes.
         if self.allow_lower_f {
-            return read(Height(0)).await.map(drop);
+            read(Height(0)).await?;
+            if f_falls() || !ledger_checks_f(session) {
+                return Ok(());
+            }
         }
         // One validator may be behind, so the present is what a quorum says, or else this machine's clock.
         let present = client.present_height(QUORUM_PATIENCE.min(*timeout)).await.ok();
@@ -101,9 +151,27 @@ fn describe(record: &EpochRecord) -> String {
     format!("{} (of {} validators)", record.max_faulty(), record.validators().count())
 }
 
+fn ledger_checks_f(session: &Session) -> bool {
+    session.client.committee().record().protocol >= 3
+}
+
+fn lowering_f(change: Reconfiguration, least_f: u16) -> Reconfiguration {
+    use Reconfiguration::*;
+    match change {
+        ChangeValidators { add, remove } => ChangeValidatorsLoweringF { add, remove, least_f },
+        Expel { validator } => ExpelLoweringF { validator, least_f },
+        other => other,
+    }
+}
+
+fn change_in(transaction: &Transaction) -> Option<&Reconfiguration> {
+    let Decision::Reconfigure { change } = transaction.decision()? else { return None };
+    Some(change)
+}
+
 fn changes_of_seats(transaction: &Transaction) -> Vec<(ValidatorId, SeatStatus)> {
     use Reconfiguration::*;
-    let Some(Decision::Reconfigure { change }) = transaction.decision() else { return Vec::new() };
+    let Some(change) = change_in(transaction) else { return Vec::new() };
     match change {
         ChangeValidators { add, remove } | ChangeValidatorsLoweringF { add, remove, .. } => {
             let added = add.iter().map(|&id| (id, SeatStatus::Voting));

@@ -233,12 +233,24 @@ fn check_transfer(
 ) -> Result<PartyId, Outcome> {
     let (from, to) = find(books, from, to, asset)?;
     books.registry().consent(from.member, signers)?;
-    if to.needs_consent && asset != AssetId::CASH {
-        let receiver = books.registry().record(to.member);
-        require(signers.contains(&receiver.key), Outcome::NoConsent)?;
-        require(!receiver.suspended, Outcome::Suspended)?;
-    }
+    check_receiver(books.registry(), to, asset, signers)?;
     require(!from.frozen && !to.frozen, Outcome::Frozen).map(|()| from.member)
+}
+
+/// For a delivery that the receiving account's member need not have asked for.
+#[inline]
+pub(crate) fn check_receiver(
+    registry: &Registry,
+    to: Standing,
+    asset: AssetId,
+    signers: &[PublicKey],
+) -> Result<(), Outcome> {
+    if !to.needs_consent || asset == AssetId::CASH {
+        return Ok(());
+    }
+    let receiver = registry.record(to.member);
+    require(signers.contains(&receiver.key), Outcome::NoConsent)?;
+    require(!receiver.suspended, Outcome::Suspended)
 }
 
 /// Returns the member that buys, and the counters of the seller's and the buyer's mandates.

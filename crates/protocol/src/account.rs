@@ -32,7 +32,7 @@ pub struct ConsentRule {
 pub struct Account {
     pub member: PartyId,
     pub frozen: bool,
-    /// Whether a transfer or a sweep into it, of any asset but 0, needs its member's signature too.
+    /// Whether a transfer, a sweep or an issue into it, of any asset but 0, needs its member's signature too.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub needs_consent: bool,
     /// All that it owns, by rising asset and without empty ones.

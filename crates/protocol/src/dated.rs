@@ -1,7 +1,7 @@
 //! One member's side of a trade that settles on a date.
 
 use schemars::JsonSchema;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::{
     AccountId, AssetId, Booking, Digest, Instruction, Malformed, Obligation, Side, Timestamp,
@@ -17,8 +17,10 @@ pub struct DatedInstruction {
 }
 
 /// The terms that only a dated instruction has.
+// The derived functions give the JSON form. The canonical one is below.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
-#[serde(deny_unknown_fields)]
+#[serde(remote = "Self", deny_unknown_fields)]
+#[schemars(rename = "Dated")]
 pub struct Dated {
     /// The block time from which the trade is due. It may have passed.
     pub settle_at: Timestamp,
@@ -30,12 +32,51 @@ pub struct Dated {
     pub whole: bool,
     /// A higher one replaces the member's pending side of the same trade.
     pub revision: u8,
+    /// Whether the obligation begins with this side withheld. A netted trade's cannot.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub withheld: bool,
+}
+
+// These share one byte, so that a side which is not withheld has the bytes of protocol 2.
+const WHOLE: u8 = 1;
+const WITHHELD: u8 = 2;
+
+impl Serialize for Dated {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        if to.is_human_readable() {
+            return Self::serialize(self, to);
+        }
+        let flags = u8::from(self.whole) * WHOLE + u8::from(self.withheld) * WITHHELD;
+        (self.settle_at, self.currency, self.net, flags, self.revision).serialize(to)
+    }
+}
+
+impl<'de> Deserialize<'de> for Dated {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        if from.is_human_readable() {
+            return Self::deserialize(from);
+        }
+        let (settle_at, currency, net, flags, revision): (_, _, _, u8, _) =
+            Deserialize::deserialize(from)?;
+        if flags > WHOLE + WITHHELD {
+            return Err(de::Error::custom("the instruction has an unknown flag"));
+        }
+        let (whole, withheld) = (flags & WHOLE != 0, flags & WITHHELD != 0);
+        Ok(Self { settle_at, currency, net, whole, revision, withheld })
+    }
 }
 
 impl Dated {
     /// A trade by itself against asset 0, which may settle in parts.
     pub fn on(settle_at: Timestamp) -> Self {
-        Self { settle_at, currency: AssetId::CASH, net: false, whole: false, revision: 0 }
+        Self {
+            settle_at,
+            currency: AssetId::CASH,
+            net: false,
+            whole: false,
+            revision: 0,
+            withheld: false,
+        }
     }
 
     /// Whether a trade that matches at this block time goes into a net. A late one is an obligation of its own.
@@ -87,6 +128,7 @@ impl DatedInstruction {
             (instruction.hold, Malformed::DatedHold),
             (instruction.trade.date().is_none(), Malformed::UndatedTradeId),
             (dated.net && dated.whole, Malformed::WholeNet),
+            (dated.net && dated.withheld, Malformed::WithheldNet),
         ];
         faults.into_iter().find(|(applies, _)| *applies).map_or(Ok(()), |(_, fault)| Err(fault))
     }

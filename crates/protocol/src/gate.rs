@@ -34,6 +34,7 @@ impl Transaction {
             | Self::SetRecoveryKey { .. }
             | Self::ReplaceCredentials { .. }
             | Self::DeclareProtocol { .. } => 1,
+            Self::InstructDated(side) if side.dated.withheld => 3,
             Self::Book(_)
             | Self::Settle(_)
             | Self::Waive(_)

@@ -8,7 +8,7 @@ use tallyrun_protocol::{
     development::MEMBERS,
 };
 
-use crate::{Rulebook, need};
+use crate::{Place, Rulebook, need};
 
 impl Rulebook {
     pub fn member(&self, account: AccountId) -> Result<PartyId, Outcome> {
@@ -86,6 +86,20 @@ impl Rulebook {
         let recovers = self.party(party).recovery_key.is_some_and(|key| signers.contains(&key));
         let authorized = self.authorize(&[party], signers);
         if protects && recovers && authorized == Err(Suspended) { Ok(()) } else { authorized }
+    }
+
+    /// Whether the account takes a delivery of the asset with these signers.
+    pub(crate) fn accepts(
+        &self,
+        (account, asset): Place,
+        signers: &[PublicKey],
+    ) -> Result<(), Outcome> {
+        if asset == AssetId::CASH || !self.registry.needing_consent.contains(&account) {
+            return Ok(());
+        }
+        let member = self.party(self.member(account)?);
+        need(signers.contains(&member.key), NoConsent)?;
+        need(!member.suspended, Suspended)
     }
 
     pub(crate) fn unfrozen(&self, accounts: &[AccountId]) -> Result<(), Outcome> {

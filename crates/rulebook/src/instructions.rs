@@ -246,7 +246,12 @@ impl Rulebook {
         let netted = net && settle_at > self.time();
         let own = (trade, first.whole || second.whole, by_role.map(|side| side.reference));
         let members = by_role.map(|side| side.instruction.member);
-        let new = self.obligation_of(terms, members, (!netted).then_some(own))?;
+        let mut new = self.obligation_of(terms, members, (!netted).then_some(own))?;
+        let obligation = &mut new.listed.obligation;
+        for obligor in [&mut obligation.low, &mut obligation.high] {
+            let own = usize::from(sides[1].instruction.account == obligor.account);
+            obligor.withheld = [first, second][own].withheld;
+        }
         self.has_room_to_get(terms, &new)?;
         self.oblige(new);
         for (side, other) in [(sides[0], sides[1]), (sides[1], sides[0])] {

@@ -20,13 +20,9 @@ impl Rulebook {
         use Transaction::*;
         match *transaction {
             Transfer { from, to, asset, .. } | Sweep { from, to, asset } => {
-                let (sender, receiver, _) =
-                    (self.member(from)?, self.member(to)?, self.issuer(asset)?);
+                let (sender, _, _) = (self.member(from)?, self.member(to)?, self.issuer(asset)?);
                 self.authorize(&[sender], signers)?;
-                if asset != AssetId::CASH && self.registry.needing_consent.contains(&to) {
-                    need(signers.contains(&self.party(receiver).key), NoConsent)?;
-                    need(!self.party(receiver).suspended, Suspended)?;
-                }
+                self.accepts((to, asset), signers)?;
                 self.unfrozen(&[from, to])?;
                 let amount = match *transaction {
                     Transfer { quantity, .. } => quantity,
@@ -73,6 +69,7 @@ impl Rulebook {
             Issue { to, asset, quantity } => {
                 let (_, issuer) = (self.member(to)?, self.issuer(asset)?);
                 self.authorize(&[issuer], signers)?;
+                self.accepts((to, asset), signers)?;
                 self.unfrozen(&[to])?;
                 let supply = &mut self.registry.assets[asset.0 as usize].1;
                 *supply = supply.checked_add(quantity).ok_or(SupplyExceeded)?;

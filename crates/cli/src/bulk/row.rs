@@ -254,7 +254,7 @@ impl<'a> Row<'a> {
             return Ok(None);
         };
         let (settle_at, currency) = (date.block_time(assets), self.cash_unit(assets)?.asset);
-        Ok(Some(Dated { settle_at, currency, net, whole, revision }))
+        Ok(Some(Dated { settle_at, currency, net, whole, revision, withheld: false }))
     }
 
     fn obligations(&mut self) -> Result<Vec<Digest>> {

@@ -124,15 +124,30 @@ fn removals_are_judged_by_the_present_although_the_first_validator_is_cut_off() 
 #[test]
 fn a_finished_draft_is_judged_again_before_it_is_sent() {
     let shell = Shell::new();
+    let _devnet = shell.devnet("--validators 5 --protocol 2");
+    draft_a_removal_that_comes_to_lower_f(&shell);
+    shell.ok("sign second --allow-lower-f");
+    shell.ok("sign second");
+}
+
+#[test]
+fn under_protocol_3_only_a_decision_that_names_the_lower_f_passes() {
+    let shell = Shell::new();
     let _devnet = shell.devnet("--validators 5");
+    draft_a_removal_that_comes_to_lower_f(&shell);
+    let said = shell.expect(6, "sign second --allow-lower-f");
+    assert!(said.contains("does not accept that fall of f"), "{said}");
+    let said = shell.ok("govern change-validators --remove 3 --allow-lower-f");
+    assert!(said.starts_with("settled") && said.contains("even if f falls to 0"), "{said}");
+}
+
+fn draft_a_removal_that_comes_to_lower_f(shell: &Shell) {
     shell.ok("govern change-validators --remove 4 --draft first");
     shell.ok("govern change-validators --remove 3 --draft second");
     shell.ok("sign first");
     shell.ok("epoch --wait-for 1");
     let said = shell.expect(6, "sign second");
     assert!(said.contains("has not sent the draft: this lowers f from 1 (of 4"), "{said}");
-    shell.ok("sign second --allow-lower-f");
-    shell.ok("sign second");
 }
 
 #[test]

@@ -112,6 +112,7 @@ impl Obligations {
             row.references[own] = reference;
             row.obligation.trade = Some(instruction.trade);
             row.obligation.whole |= dated.whole;
+            [&mut row.obligation.low, &mut row.obligation.high][own].withheld = dated.withheld;
         }
         if instruction.side == Side::Deliver {
             row.add(&trade);

@@ -118,7 +118,8 @@ impl Update<'_> {
         let terms = instruction.dated(*dated).trade_with(first.instruction.account);
         let sides = both.map(|side| {
             let Instruction { account, member, .. } = side.instruction;
-            OwingSide::new(account, member, member)
+            let withheld = side.dated.is_some_and(|dated| dated.withheld);
+            OwingSide { withheld, ..OwingSide::new(account, member, member) }
         });
         let opening = DuePlace { time: now, height, index };
         let owed = if dated.nets_at(now) {

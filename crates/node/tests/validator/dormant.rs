@@ -21,7 +21,7 @@ use crate::{
 /// Returns once the last validator is in the next epoch.
 pub(crate) async fn change_validators(network: &Network, add: &[u16], remove: &[u16]) {
     let [add, remove] = [add, remove].map(|ids| ids.iter().copied().map(ValidatorId).collect());
-    let change = Reconfiguration::ChangeValidators { add, remove };
+    let change = Reconfiguration::ChangeValidatorsLoweringF { add, remove, least_f: 0 };
     let decision = Decision::Reconfigure { change }.into();
     let motion = network.sign([Transaction::Propose { decision }], &development::governor_key());
     let decided = network.settle(0, &motion).await;

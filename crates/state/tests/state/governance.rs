@@ -173,9 +173,14 @@ fn a_decision_closes_the_older_motions_on_its_subject_and_no_others() {
     };
     let change = |change| Decision::Reconfigure { change };
     let remove = |id| {
-        change(Reconfiguration::ChangeValidators { add: vec![], remove: vec![ValidatorId(id)] })
+        change(Reconfiguration::ChangeValidatorsLoweringF {
+            add: vec![],
+            remove: vec![ValidatorId(id)],
+            least_f: 0,
+        })
     };
-    let expel = |id| change(Reconfiguration::Expel { validator: ValidatorId(id) });
+    let expel =
+        |id| change(Reconfiguration::ExpelLoweringF { validator: ValidatorId(id), least_f: 0 });
     let (Genesis { governors, .. }, [a, b, _]) = board(2);
     let genesis = Genesis { governors, ..development::genesis(4, 200, START) };
     for (older, decided, stays_open) in [

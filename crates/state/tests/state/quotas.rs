@@ -238,12 +238,15 @@ fn ordinary_instructions_take_no_more_quota_than_their_bytes_and_16_for_each_end
 }
 
 #[test]
-#[should_panic(expected = "known issue K19")]
 fn a_member_that_sells_all_that_it_bought_has_its_room_back_whatever_another_adds() {
     let mut chain = Chain::new(1_000, 1);
     let before = used(&chain, 50).holdings;
+    let rule = ConsentRule { account: AccountId(50), on: true };
+    chain.run(&[key(50)], &[Transaction::RequireConsent(rule)]);
     chain.run(&[key(100)], &[trade(0, 50, 200, 10, 1)]);
-    chain.run(&[key(1)], &[transfer(1, 50, 200, 1)]);
+    let issue = Transaction::Issue { to: AccountId(50), asset: AssetId(200), quantity: 1 };
+    let gifts = [transfer(1, 50, 200, 1), sweep(1, 50, 200), issue];
+    assert_eq!(chain.run(&[key(1), key(development::ISSUER.0)], &gifts).outcomes, [NoConsent; 3]);
     assert_eq!(chain.run(&[key(100)], &[trade(50, 0, 200, 10, 1)]).outcomes, [Settled]);
-    assert_eq!(used(&chain, 50).holdings, before, "known issue K19");
+    assert_eq!(used(&chain, 50).holdings, before);
 }

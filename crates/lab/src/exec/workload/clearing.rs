@@ -151,7 +151,14 @@ impl Workload {
                     valid_until,
                     hold,
                 };
-                instruction.dated(Dated { settle_at, currency, net, whole, revision: 0 })
+                instruction.dated(Dated {
+                    settle_at,
+                    currency,
+                    net,
+                    whole,
+                    revision: 0,
+                    withheld: false,
+                })
             }
         };
         self.sent.sides.push(side);

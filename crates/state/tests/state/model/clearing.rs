@@ -147,6 +147,7 @@ impl Dice {
             net,
             whole,
             revision: 0,
+            withheld: false,
         })
     }
 

@@ -91,6 +91,7 @@ impl Dice {
                 let Waiver { member, obligation, .. } = **waiver;
                 *transaction = Withhold(Withholding { member, obligation, on }.into());
             }
+            InstructDated(side) => side.dated.withheld = on && !side.dated.net,
             Freeze { .. } | Unfreeze { .. } => {
                 let account = AccountId(self.id(model.accounts() as usize));
                 *transaction = RequireConsent(ConsentRule { account, on });
