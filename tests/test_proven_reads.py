@@ -120,7 +120,7 @@ CELLS = [(read, reader) for read, row in TABLE.items() for reader in row.calls]
 # All else that a client offers. It asks no validator, or gives one's word and says so.
 UNPROVEN = {
     "rust": "new sign sign_with verifier committee min_height survey status unverified "
-    "pending_sides pending_page obligations elsewhere validators sign_with_at sign_as_given "
+    "pending_sides pending_page obligations elsewhere validators sign_with_at "
     "instructions list now sign_at declaration ask_around confirmation resume "
     "agreed_obligations_of "
     "agreed_obligation agreed_obligations agreed_pending_sides agreed_due agreed_list "

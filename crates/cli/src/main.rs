@@ -87,6 +87,7 @@ enum Command {
     #[command(flatten)]
     Transact(Box<transact::Command>),
     Submit(bulk::Args),
+    Recover(bulk::recover::Args),
     Sign(draft::Args),
     #[command(flatten)]
     Query(query::Command),
@@ -168,6 +169,7 @@ fn run(command: Command, output: Output) -> Result<Exit> {
         Command::Devnet(args) => block_on(devnet::run(args, output)),
         Command::Transact(command) => block_on(transact::run(*command, output)),
         Command::Submit(args) => block_on(bulk::run(args, output)),
+        Command::Recover(args) => block_on(bulk::recover::run(args, output)),
         Command::Sign(args) => block_on(draft::run(args, output)),
         Command::Query(command) => block_on(query::run(command, output)),
         Command::Verify(args) => block_on(verify::run(args, output)),

@@ -16,7 +16,7 @@ pub enum InSeconds {
 }
 
 impl InSeconds {
-    pub(crate) fn check(entries: &[Entry]) -> Result<(), Self> {
+    pub fn check(entries: &[Entry]) -> Result<(), Self> {
         entries.iter().try_for_each(|entry| Self::check_transaction(&entry.transaction))
     }
 

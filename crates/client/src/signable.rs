@@ -14,6 +14,6 @@ pub fn check_signable(content: &Content) -> Result<(), SignError> {
     Ok(ByHalf::check(&content.entries)?)
 }
 
-pub(crate) fn check_form(content: &Content) -> Result<(), Malformed> {
+fn check_form(content: &Content) -> Result<(), Malformed> {
     Envelope::new(content.clone(), vec![Signature([0; 64]); content.signers.len()]).map(drop)
 }

@@ -4,7 +4,7 @@ use std::{io::Seek, path::Path};
 
 use anyhow::{Result, ensure};
 
-use super::{Args, journal, journal_beside, rows::Reading};
+use super::{Args, journal, rows::Reading};
 use crate::{
     assets::Assets,
     draft::Draft,
@@ -19,7 +19,7 @@ pub(super) async fn draft(args: &Args, path: &Path, output: Output) -> Result<Ex
     let session = args.connection.open_for(&args.signers)?;
     let mut file = files::open(&args.file)?;
     ensure!(
-        !journal::has_begun(&journal_beside(&args.file)?)?,
+        !tallyrun_sender::has_begun(&journal::of_file(&args.file)?)?,
         "{name} has been submitted, so a draft of it could pay twice. Ask with --status, and if its rows \
          have failed, put them into a new file"
     );

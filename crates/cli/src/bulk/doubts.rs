@@ -10,7 +10,7 @@ use tallyrun_protocol::Transaction;
 use super::totals::Totals;
 use crate::{
     assets::{self, Unit},
-    table::MAY_BE_CUT,
+    table::{Cells, MAY_BE_CUT},
 };
 
 /// A row's amounts as they are written, and how they are read.
@@ -32,6 +32,43 @@ pub(super) fn check_amounts(transaction: &Transaction, amounts: &Amounts) -> Res
         unit.payment(text).context("cash")?;
     }
     Ok(())
+}
+
+/// What spreadsheets write in place of a formula's value that is not available, in several languages.
+const SPREADSHEET_ERRORS: &[&str] = &["#N/A", "#NV", "#N/D", "#N/B", "#GETTING_DATA"];
+
+/// A spreadsheet saves a long number in its short form, and a failed formula as its error. Different ids then become one.
+pub(super) fn check_ids(cells: &Cells) -> Result<()> {
+    for column in ["reference", "to_reference", "trade"] {
+        let Some(text) = cells.text(column) else { continue };
+        // A trade id may have been joined to its date after the damage.
+        let id = text.split('@').next().unwrap_or(text);
+        ensure!(
+            !is_short_form(id),
+            "{column}: `{text}` is a number that a spreadsheet has shortened; format the column as text, and \
+             fill it again"
+        );
+        ensure!(!is_error(id), "{column}: `{text}` is a spreadsheet's error; mend its formula");
+    }
+    Ok(())
+}
+
+/// Such as `2.02701E+13`, `2,02701E+13` or `1E+15`. Without the sign it may well be an id.
+fn is_short_form(id: &str) -> bool {
+    let is_digits = |part: &str| !part.is_empty() && part.bytes().all(|byte| byte.is_ascii_digit());
+    id.to_ascii_uppercase().split_once("E+").is_some_and(|(mantissa, exponent)| {
+        is_digits(exponent) && mantissa.splitn(2, ['.', ',']).all(is_digits)
+    })
+}
+
+/// Most are a word between `#` and `!` or `?`. LibreOffice also has `Err:502`, and a narrow column only `###`.
+fn is_error(id: &str) -> bool {
+    id.starts_with('#')
+        && (id.ends_with(['!', '?']) || id.len() > 1 && id.bytes().all(|byte| byte == b'#'))
+        || SPREADSHEET_ERRORS.contains(&id)
+        || id
+            .strip_prefix("Err:")
+            .is_some_and(|code| code.len() == 3 && code.parse::<u16>().is_ok())
 }
 
 /// For the last row of a file that stops in `column`, with no line end. Many programs write files so, but so
@@ -64,7 +101,9 @@ pub(super) fn check_end(
         "from" | "to" => !is_cancel && !is_instruction,
         "account" => is_instruction,
         "member" | "counterparty" | "trade" => {
-            is_cancel || is_instruction || matches!(transaction, Transaction::Waive(_))
+            is_cancel
+                || is_instruction
+                || matches!(transaction, Transaction::Waive(_) | Transaction::Withhold(_))
         }
         // Without its end each of these says something else.
         "settle_on" | "currency" | "revision" | "net" | "whole" | "obligation" | "mark" => true,

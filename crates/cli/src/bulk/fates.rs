@@ -1,85 +1,105 @@
-//! What a journal says of each row.
+//! What a file's journal says of each row.
 //!
-//! The first *round* sends all rows in order. Each later one sends those that failed in the round before.
+//! The first *round* sends all rows in order. Each later one sends those that failed in the round before. A turn's
+//! note names a row wherever it does not follow the one that was sent before it.
 
-use std::{iter, ops::Range};
+use std::collections::BTreeSet;
 
-use tallyrun_protocol::{Digest, Height, Outcome};
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+use tallyrun_protocol::codec;
+use tallyrun_sender::{Batch, Book, Fate, Sent};
 
-use super::journal::Journal;
+use super::naming::Heading;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Fate {
-    Certified {
-        outcome: Outcome,
-        height: Height,
-        index: u32,
-        envelope: Digest,
-        nth_result: usize,
-    },
-    /// It is in this envelope, which is on its way, or whose result this run could not confirm.
-    Unknown(Digest),
-    Unsent,
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Event {
+    /// The number by which this journal and its copies know their turns.
+    Marked(u64),
+    /// All rows have results, and a round begins for those that have failed, but for these.
+    Again { except: BTreeSet<usize> },
 }
 
-impl Fate {
-    pub(super) fn outcome(self) -> Option<Outcome> {
-        match self {
-            Self::Certified { outcome, .. } => Some(outcome),
-            Self::Unknown(_) | Self::Unsent => None,
+#[derive(Default)]
+pub(super) struct Fates {
+    /// For each row that has run: the position of its latest entry.
+    positions: Vec<usize>,
+    /// The rows that a later round has yet to send.
+    round: BTreeSet<usize>,
+    /// The row after the last that ran.
+    pub next: usize,
+    pub mark: Option<u64>,
+}
+
+impl Book for Fates {
+    type Event = Event;
+
+    fn apply(&mut self, event: Event, sent: &Sent) -> Result<()> {
+        match event {
+            Event::Marked(mark) => self.mark = Some(mark),
+            Event::Again { except } => {
+                let has_failed =
+                    |row: &usize| sent.recorded_fate(self.positions[*row]).has_failed();
+                let failed = (0..self.positions.len()).filter(has_failed);
+                self.round = failed.filter(|row| !except.contains(row)).collect();
+            }
         }
+        Ok(())
     }
 
-    pub(super) fn has_failed(self) -> bool {
-        self.outcome().is_some_and(|outcome| outcome.is_failure())
+    fn ran(&mut self, batch: &Batch, first: usize) {
+        let rows = match batch.is_turn() {
+            true => rows_of(batch, self.next),
+            false => self.due().take(batch.entries().len()).collect(),
+        };
+        for (row, position) in rows.into_iter().zip(first..) {
+            // A copy of the journal has had a round of its own, which ends this one.
+            if self.round.pop_first() != Some(row) {
+                self.round.clear();
+            }
+            match self.positions.get_mut(row) {
+                Some(latest) => *latest = position,
+                None => self.positions.push(position),
+            }
+            self.next = row.saturating_add(1);
+        }
+        self.mark = Heading::of(batch).map(|heading| heading.mark).or(self.mark);
     }
 }
 
-impl Journal {
+impl Fates {
+    /// How many rows have run at least once.
+    pub(super) fn reached(&self) -> usize {
+        self.positions.len()
+    }
+
+    fn due(&self) -> impl Iterator<Item = usize> {
+        self.round.iter().copied().chain(self.reached()..)
+    }
+
     /// Each row's latest, in order and without end.
-    pub(super) fn fates(&self) -> impl Iterator<Item = Fate> {
-        self.recorded_fates().map(|fate| match fate {
-            Fate::Certified { envelope, nth_result, .. } if nth_result >= self.confirmed => {
-                Fate::Unknown(envelope)
-            }
-            other => other,
-        })
-    }
-
-    /// The same, with results that have not been confirmed.
-    fn recorded_fates(&self) -> impl Iterator<Item = Fate> {
-        let later_starts = self.later_rounds.iter().map(|&(start, _)| start);
-        let starts = iter::once(0).chain(later_starts.clone());
-        let ends = later_starts.chain([self.certified.len()]);
-        let mut rounds =
-            Vec::from_iter(starts.zip(ends).map(|(start, end)| self.round(start..end)));
-        let in_doubt = self.in_doubt.iter().flat_map(|envelope| {
-            iter::repeat_n(Fate::Unknown(envelope.id()), envelope.content().entries.len())
-        });
-        let mut in_doubt = iter::repeat_n(Fate::Unsent, self.gap.unwrap_or(0)).chain(in_doubt);
+    pub(super) fn all(&self, sent: &Sent) -> impl Iterator<Item = Fate> {
+        let mut in_doubt = sent.entries()..;
         (0..).map(move |row| {
-            let mut fate = Fate::Unsent;
-            let left_out = iter::once(false)
-                .chain(self.later_rounds.iter().map(|(_, except)| except.contains(&row)));
-            for (round, _) in
-                rounds.iter_mut().zip(left_out).filter(|&(_, is_left_out)| !is_left_out)
-            {
-                fate = round.next().or_else(|| in_doubt.next()).unwrap_or(Fate::Unsent);
-                if !fate.has_failed() {
-                    break;
-                }
-            }
-            fate
+            let latest = self.positions.get(row).copied().filter(|_| !self.round.contains(&row));
+            sent.fate(latest.or_else(|| in_doubt.next()).expect("it has no end"))
         })
     }
+}
 
-    fn round(&self, results: Range<usize>) -> impl Iterator<Item = Fate> {
-        results.flat_map(|nth_result| {
-            let result = &self.certified[nth_result].result;
-            let height = self.certified[nth_result].height();
-            result.outcomes.iter().zip(result.first_index..).map(move |(&outcome, index)| {
-                Fate::Certified { outcome, height, index, envelope: result.envelope, nth_result }
-            })
-        })
+/// That of a group which begins at `row`, where the group before it ended at `next`.
+pub(super) fn note(row: usize, next: usize) -> Vec<u8> {
+    if row == next { Vec::new() } else { codec::encode(&(row as u64)) }
+}
+
+/// The row of each entry of a turn.
+pub(super) fn rows_of(turn: &Batch, mut next: usize) -> Vec<usize> {
+    let mut rows = Vec::new();
+    for part in turn.groups() {
+        let first = codec::decode::<u64>(part.note).map_or(next, |row| row as usize);
+        next = first.saturating_add(part.entries.len());
+        rows.extend((0..part.entries.len()).map(|nth| first.saturating_add(nth)));
     }
+    rows
 }

@@ -15,6 +15,7 @@ mod instructing;
 mod intents;
 mod likeness;
 mod note;
+mod records;
 mod survey;
 mod terms;
 mod tolerance;
@@ -27,20 +28,20 @@ use anyhow::{Result, ensure};
 use serde::Serialize;
 use tallyrun_iso20022::incoming::Request;
 use tallyrun_protocol::Digest;
+use tallyrun_sender::{Group, Results, Subject};
 
-pub(super) use self::{history::Message, survey::Foreign};
 use self::{
-    history::{Decision, History, Run},
+    history::{Decision, History, Message, Run},
     inbox::Arrival,
     instructing::{IfBlocked, Instructor},
     note::Note,
-    survey::Survey,
+    records::{Event, Journal},
+    survey::{Foreign, Survey},
     terms::{Due, Terms, Vocabulary},
 };
 use super::{
-    Args,
-    journal::{self, Event, Journal, Results},
-    payer::{Payer, Stop},
+    Args, journal,
+    payer::Payer,
     results::{self, Report, RowResult},
 };
 use crate::{
@@ -80,8 +81,7 @@ pub(super) async fn submit(args: &Args, output: Output) -> Result<Exit> {
     let mut journal = Journal::open(
         &journal::beside(&folder),
         session.network.network,
-        Digest::of_bytes("iso20022-folder", b""),
-        None,
+        Subject { file: Digest::of_bytes("iso20022-folder", b""), rows: None },
     )?;
     session.also_keep_epochs(journal.keeper())?;
     let note = Note::of(&folder, &session)?;
@@ -103,11 +103,11 @@ pub(super) async fn submit(args: &Args, output: Output) -> Result<Exit> {
         envelopes_at_once: ENVELOPES_AT_ONCE,
     };
     let work = async |journal: &mut Journal| match args.status {
-        true => Ok(payer.confirm(journal).await),
+        true => Ok(payer.sender().inspect(journal).await?),
         false => take_and_send(args, &mut arrivals, journal, &note, &payer).await,
     };
     report.run(&mut journal, &session, work).await?;
-    inbox::recall(&mut arrivals, &journal.messages);
+    inbox::recall(&mut arrivals, &journal.book.messages);
     let history = History::of(&journal);
     note.update(&history, &session)?;
     if let Some(out) = &args.out {
@@ -125,25 +125,23 @@ async fn take_and_send(
     journal: &mut Journal,
     note: &Note,
     payer: &Payer<'_>,
-) -> Result<Option<Stop>> {
-    if let Some(stop) = payer.resolve(journal).await? {
-        return Ok(Some(stop));
-    }
-    if history::first_unfinished(journal) < journal.messages.len() {
-        journal.record(Event::Dropped)?;
+) -> Result<()> {
+    payer.sender().resolve(journal).await?;
+    if history::first_unfinished(journal) < journal.book.messages.len() {
+        journal.drop_unsent()?;
     }
     take(abandoned::refusals(arrivals, journal, payer.session).await?, journal)?;
-    let gone = inbox::newly_gone(arrivals, &journal.messages);
+    let gone = inbox::newly_gone(arrivals, &journal.book.messages);
     if !gone.is_empty() {
         journal.record(Event::Gone(gone))?;
     }
-    inbox::recall(arrivals, &journal.messages);
-    let links = inbox::unrecorded_links(arrivals, &journal.messages);
+    inbox::recall(arrivals, &journal.book.messages);
+    let links = inbox::unrecorded_links(arrivals, &journal.book.messages);
     if !links.is_empty() {
         journal.record(Event::Linked(links))?;
     }
 
-    let (run, session) = (Run(journal.messages.len()), payer.session);
+    let (run, session) = (Run(journal.book.messages.len()), payer.session);
     let history = History::of(journal);
     let is_due = |arrival: &Arrival| {
         arrival.latest.is_none_or(|nth| args.again && !history.has_succeeded(nth))
@@ -165,7 +163,8 @@ async fn take_and_send(
     let due = undecided(run, &places, &terms, arrivals);
     let requests = cancelling::references(arrivals, &history, args.again);
     let survey =
-        &Survey::take((&due, &requests), arrivals, &history, &journal.foreign, session).await?;
+        &Survey::take((&due, &requests), arrivals, &history, &journal.book.foreign, session)
+            .await?;
     let are_uncorrected = args.uncorrected;
     let instructor = Instructor {
         run,
@@ -190,9 +189,7 @@ async fn take_and_send(
     if args.again {
         journal.failed.iter().try_for_each(Results::remove)?;
     }
-    if let Some(stop) = send(messages, arrivals, journal, payer).await? {
-        return Ok(Some(stop));
-    }
+    send(messages, arrivals, journal, payer).await?;
     // Only now, since the files that this run has found must not pass for later ones.
     let found = survey.news();
     if !found.is_empty() {
@@ -206,9 +203,7 @@ async fn take_and_send(
         if messages.is_empty() {
             break;
         }
-        if let Some(stop) = send(messages, arrivals, journal, payer).await? {
-            return Ok(Some(stop));
-        }
+        send(messages, arrivals, journal, payer).await?;
     }
     let messages = instructions(IfBlocked::Refuse, arrivals, journal).await?;
     send(messages, arrivals, journal, payer).await
@@ -239,14 +234,16 @@ async fn send(
     arrivals: &mut [Arrival],
     journal: &mut Journal,
     payer: &Payer<'_>,
-) -> Result<Option<Stop>> {
+) -> Result<()> {
     if messages.is_empty() {
-        return Ok(None);
+        return Ok(());
     }
     let rows = Vec::from_iter(messages.iter().filter_map(Message::entry).cloned());
     take(messages, journal)?;
-    inbox::recall(arrivals, &journal.messages);
-    payer.pay(rows.len(), rows.into_iter().map(Ok), journal).await
+    inbox::recall(arrivals, &journal.book.messages);
+    let count = rows.len();
+    let groups = rows.into_iter().map(|row| Ok(Group { entries: vec![row], ..Group::default() }));
+    Ok(payer.pay(count, &[], groups, journal).await?)
 }
 
 /// A row for each file in the folder, and for each message of this run whose file has gone or changed.

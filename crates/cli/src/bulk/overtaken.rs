@@ -9,8 +9,7 @@ use anyhow::Result;
 use tallyrun_protocol::{
     AccountId, Cancellation, Digest, Entry, Legs, Obligation, Outcome, Transaction,
 };
-
-use super::fates::Fate;
+use tallyrun_sender::Fate;
 
 #[derive(PartialEq, Eq, Hash)]
 enum Subject {
@@ -57,7 +56,7 @@ pub(super) fn rows(rows: impl Iterator<Item = (Result<Entry>, Fate)>) -> Result<
 /// A `settle` names no account, and an instruction that settles at once does not name the counterparty's.
 fn moves_unnamed_accounts(transaction: &Transaction, fate: Fate) -> bool {
     matches!(transaction, Transaction::Settle(_) | Transaction::Instruct(_))
-        && fate.outcome() == Some(Outcome::Settled)
+        && fate.outcome().is_none_or(|outcome| outcome == Outcome::Settled)
 }
 
 /// A payment of a stated amount has none, since it means the same at any time.
@@ -69,6 +68,7 @@ fn subjects(transaction: &Transaction) -> Vec<Subject> {
         Transaction::Sweep { from, .. } => vec![Subject::Balance(*from)],
         Transaction::Cancel(cancellation) => vec![trade(**cancellation)],
         Transaction::Waive(waiver) => vec![Subject::Obligation(waiver.obligation)],
+        Transaction::Withhold(side) => vec![Subject::Obligation(side.obligation)],
         Transaction::Settle(set) => {
             set.legs.iter().map(|leg| Subject::Obligation(leg.obligation)).collect()
         }

@@ -1,8 +1,8 @@
-//! Whether a file without a journal repeats one that has begun: as its copy, under a new name, or as a longer or a
-//! shorter cut of it.
+//! Whether a file without a journal repeats one that was sent in plain envelopes: as its copy, under a new name, or
+//! as a longer or a shorter cut of it.
 //!
-//! The ledger cannot tell, since two equal payments may both be meant. So this goes by the journals beside the
-//! file, and by the first rows of all that this user has sent.
+//! The ledger knows nothing of those files. So this goes by the journals beside the file, and by the first rows of
+//! all that this user has sent so. [`naming`](super::naming) does the same for files that were sent in turns.
 
 use std::{
     fmt, fs,
@@ -12,26 +12,31 @@ use std::{
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
-use tallyrun_protocol::{Digest, Entry, Envelope};
+use tallyrun_protocol::{Digest, Entry};
+use tallyrun_sender::Batch;
 
 use super::{journal, spool::Spool};
 use crate::session::Session;
 
 const ROWS_COMPARED: usize = 32;
 
-/// The error for a file that may repeat the one at this path.
+/// The error for a file that may repeat another.
 #[derive(Debug)]
-pub(super) struct Repeat(String);
+pub(super) struct Repeat(pub String);
+
+impl Repeat {
+    fn of(path: &str) -> Self {
+        Self(format!(
+            "this file begins with the same rows as {path}, which has been submitted, so they may have been \
+             paid. Finish that one with its journal, and put only rows that it lacks into a new file. If all \
+             rows are to be paid once more, give --another"
+        ))
+    }
+}
 
 impl fmt::Display for Repeat {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        write!(
-            formatter,
-            "this file begins with the same rows as {}, which has been submitted, so they may have been paid. \
-             Finish that one with its journal, and put only rows that it lacks into a new file. If all rows \
-             are to be paid once more, give --another",
-            self.0
-        )
+        self.0.fmt(formatter)
     }
 }
 
@@ -46,8 +51,7 @@ pub(super) struct Beginning {
 
 impl Beginning {
     pub(super) fn of(file: &Path, spool: &mut Spool) -> Result<Self> {
-        let rows = spool.entries()?.filter(|entry| !entry.as_ref().is_ok_and(is_taken_once));
-        let rows = rows.take(ROWS_COMPARED).map(|entry| Ok(hash_of(&entry?)));
+        let rows = repeatable(spool)?.take(ROWS_COMPARED).map(|entry| Ok(hash_of(&entry?)));
         let path = fs::canonicalize(file)?.display().to_string();
         Ok(Self { path, rows: rows.collect::<Result<_>>()? })
     }
@@ -60,21 +64,23 @@ impl Beginning {
         }
         let neighbours = fs::read_dir(absolute(file)?.with_file_name(""));
         for path in neighbours.into_iter().flatten().flatten().map(|entry| entry.path()) {
-            let Some((begun_for, rows, signed)) = journal::peek(&path, session.network.network)
-            else {
-                continue;
-            };
-            let file = path.with_extension("");
-            let path = file.display().to_string();
-            if begun_for == digest && journal::may_have_paid(&file) {
-                return Err(Repeat(path).into());
+            let is_journal =
+                path.extension().is_some_and(|end| end == journal::EXTENSION) && path.is_file();
+            let peeked = is_journal.then(|| tallyrun_sender::peek(&path, session.network.network));
+            let Some((subject, signed)) = peeked.flatten() else { continue };
+            let path = path.with_extension("").display().to_string();
+            let mut signed = signed.take_while(|batch| !batch.is_turn());
+            if subject.file == digest && signed.next().is_some() {
+                return Err(Repeat::of(&path).into());
             }
             // Only then is the journal worth reading, which may take to its end.
-            let may_be_alike = rows.is_none_or(|rows| rows.first() == self.rows.first());
+            let may_be_alike = subject.rows.is_none_or(|rows| rows.first() == self.rows.first());
             // A later envelope may have the same rows again, if this one has expired.
-            if !self.rows.is_empty()
+            if subject.file != digest
+                && !self.rows.is_empty()
                 && may_be_alike
-                && let Some(rows) = signed.map(|it| first_rows(&it)).find(|rows| !rows.is_empty())
+                && let Some(rows) =
+                    signed.map(|batch| first_rows(&batch)).find(|rows| !rows.is_empty())
             {
                 self.check_against(Self { path, rows })?;
             }
@@ -123,17 +129,26 @@ impl Beginning {
     }
 
     fn check_against(&self, earlier: Self) -> Result<(), Repeat> {
-        let differs = self.rows.iter().zip(&earlier.rows).any(|(own, other)| own != other);
-        if differs { Ok(()) } else { Err(Repeat(earlier.path)) }
+        if are_alike(&self.rows, &earlier.rows) { Err(Repeat::of(&earlier.path)) } else { Ok(()) }
     }
 }
 
-fn first_rows(envelope: &Envelope) -> Vec<Digest> {
-    let rows = envelope.content().entries.iter().filter(|entry| !is_taken_once(entry));
+/// Whether the shorter of two beginnings is the start of the other.
+pub(super) fn are_alike<T: PartialEq>(one: &[T], other: &[T]) -> bool {
+    one.iter().zip(other).all(|(one, other)| one == other)
+}
+
+/// The rows that the ledger would take twice.
+pub(super) fn repeatable(spool: &mut Spool) -> Result<impl Iterator<Item = Result<Entry>>> {
+    Ok(spool.entries()?.filter(|entry| !entry.as_ref().is_ok_and(is_taken_once)))
+}
+
+fn first_rows(batch: &Batch) -> Vec<Digest> {
+    let rows = batch.entries().iter().filter(|entry| !is_taken_once(entry));
     rows.take(ROWS_COMPARED).map(hash_of).collect()
 }
 
-fn hash_of(row: &Entry) -> Digest {
+pub(super) fn hash_of(row: &Entry) -> Digest {
     Digest::of("bulk-row", row)
 }
 

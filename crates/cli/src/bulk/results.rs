@@ -10,20 +10,15 @@ use std::{
 use anyhow::{Result, bail, ensure};
 use serde::Serialize;
 use serde_json::json;
-use tallyrun_protocol::{Digest, Entry, Envelope, Height, Reference};
+use tallyrun_protocol::{Digest, Entry, Height, Reference};
+use tallyrun_sender::{Book, Fate, Journal, Results, Sent, Stop};
 use tempfile::SpooledTempFile;
 
-use super::{
-    fates::Fate,
-    interrupt::Interrupt,
-    journal::{self, Event, Journal, Results},
-    payer::Stop,
-    present::Present,
-    spool,
-};
+use super::{interrupt::Interrupt, journal, present::Present, spool};
 use crate::{
     files, instructions,
     output::{self, Exit, Output},
+    report,
     session::Session,
 };
 
@@ -62,7 +57,7 @@ impl RowResult {
 }
 
 /// Where the results of `file` go. Whatever is there will be removed.
-pub(super) fn path(file: &Path, given: Option<&Path>, begun: Option<&Journal>) -> Result<PathBuf> {
+pub(super) fn path(file: &Path, given: Option<&Path>, begun: Option<&Sent>) -> Result<PathBuf> {
     let path = given.map_or_else(|| unshared_path(file, begun), |given| Ok(given.into()))?;
     let is_file = fs::canonicalize(&path).ok() == Some(fs::canonicalize(file)?);
     let is_journal = path.to_string_lossy().ends_with(&format!(".{}", journal::EXTENSION));
@@ -75,18 +70,20 @@ pub(super) fn path(file: &Path, given: Option<&Path>, begun: Option<&Journal>) -
 }
 
 /// `pay` and `pay.csv` have the same usual name for their results. Neither may replace the other's.
-fn unshared_path(file: &Path, begun: Option<&Journal>) -> Result<PathBuf> {
+fn unshared_path(file: &Path, begun: Option<&Sent>) -> Result<PathBuf> {
     let usual = usual_path(file);
     let is_twin = |other: &PathBuf| {
         other != file && usual_path(other) == usual && journal::beside(other).exists()
     };
     let names = [file.with_extension(""), file.with_added_extension("csv")];
     let Some(twin) = names.into_iter().find(is_twin) else { return Ok(usual) };
-    let Some(journal) = begun else {
+    let Some(sent) = begun else {
         bail!("{} is for the results of {}; give --results FILE", usual.display(), twin.display());
     };
-    let certified = journal.certified.first().map(|first| first.result.envelope);
-    let first = certified.or(journal.in_doubt.front().map(Envelope::id));
+    let first = match sent.recorded_fate(0) {
+        Fate::Certified { envelope, .. } | Fate::Unknown(envelope) => Some(envelope),
+        Fate::Lost | Fate::Unsent => None,
+    };
     let is_ours = |results: String| first.is_some_and(|id| results.contains(&id.to_string()));
     let is_free = fs::read_to_string(&usual).ok().is_none_or(is_ours);
     Ok(if is_free { usual } else { file.with_added_extension("results") })
@@ -99,12 +96,41 @@ fn usual_path(file: &Path) -> PathBuf {
     file.with_added_extension("results.csv")
 }
 
+/// Why a run has ended before all rows had results.
+struct Stopped {
+    exit: Exit,
+    reason: String,
+    is_behind: bool,
+}
+
+impl Stopped {
+    /// Any other error is given back.
+    fn by(error: anyhow::Error, sent: &Sent) -> Result<Self> {
+        let nothing_settles = sent.results() == 0 && sent.in_doubt().next().is_none();
+        let stop = error.downcast::<Stop>()?;
+        let is_behind = matches!(stop, Stop::Behind(_));
+        let (exit, reason) = match stop {
+            Stop::Failed(error) if !sent.has_signed() => return Err(error),
+            Stop::Failed(error) => (Exit::NotKnown, format!("{error:#}")),
+            Stop::Unanswered { refusal, last_failure } => {
+                (Exit::NotKnown, report::not_known(refusal.as_ref(), last_failure.as_deref()))
+            }
+            Stop::Expired if nothing_settles => (Exit::Expired, stop.to_string()),
+            Stop::Refused(..) if nothing_settles => (Exit::NotSettled, stop.to_string()),
+            _ => (Exit::NotKnown, stop.to_string()),
+        };
+        Ok(Self { exit, reason, is_behind })
+    }
+}
+
 /// One run's results, as they are written and summed up.
 pub(super) struct Report {
     path: PathBuf,
     csv: csv::Writer<SpooledTempFile>,
     interrupt: Interrupt,
-    stopped: Option<Stop>,
+    stopped: Option<Stopped>,
+    /// Otherwise a copy of the journal may have sent what this one has as unsent or failed.
+    is_whole: bool,
     present: Present,
     is_first_run: bool,
     /// How many results the journal had before this run.
@@ -117,7 +143,7 @@ pub(super) struct Report {
 }
 
 impl Report {
-    pub(super) fn begin(path: PathBuf, journal: &Journal) -> Result<Self> {
+    pub(super) fn begin(path: PathBuf, journal: &Journal<impl Book>) -> Result<Self> {
         // Once anything has been sent, earlier results may call rows unsent that are paid.
         files::remove(&path)?;
         journal.unsent.iter().try_for_each(Results::remove)?;
@@ -126,9 +152,10 @@ impl Report {
             path,
             interrupt: Interrupt::listen()?,
             stopped: None,
+            is_whole: true,
             present: Present::default(),
-            is_first_run: !journal.has_signed(),
-            earlier_results: journal.certified.len(),
+            is_first_run: !journal.sent.has_signed(),
+            earlier_results: journal.sent.results(),
             earlier_rows: 0,
             rows: 0,
             failures: 0,
@@ -138,16 +165,17 @@ impl Report {
     }
 
     /// Does all of a run's sending, until that ends or is interrupted.
-    pub(super) async fn run(
+    pub(super) async fn run<B: Book>(
         &mut self,
-        journal: &mut Journal,
+        journal: &mut Journal<B>,
         session: &Session,
-        work: impl AsyncFnOnce(&mut Journal) -> Result<Option<Stop>>,
+        work: impl AsyncFnOnce(&mut Journal<B>) -> Result<()>,
     ) -> Result<()> {
-        self.stopped = self.interrupt.or(work(journal)).await?;
-        if self.stopped.is_some() {
-            journal.doubt_if_an_epoch_has_ended(&session.client.verifier().epochs());
+        if let Err(error) = self.interrupt.or(work(journal)).await {
+            self.stopped = Some(Stopped::by(error, &journal.sent)?);
+            journal.sent.doubt_if_an_epoch_has_ended(&session.client.verifier().epochs());
         }
+        self.is_whole = journal.sent.is_whole();
         Ok(())
     }
 
@@ -175,10 +203,10 @@ impl Report {
                     "warning: cannot tell what has become of the instructions: {error:#}"
                 ));
             }
-            Ok(None)
+            Ok(())
         };
-        self.stopped = self.interrupt.or(ask).await?;
-        if self.stopped.is_some() {
+        if let Err(error) = self.interrupt.or(ask).await {
+            self.stopped = Some(Stopped::by(error, &Sent::default())?);
             self.present.give_up();
         }
         Ok(())
@@ -190,6 +218,8 @@ impl Report {
             instruction: instructions::id_of(entry),
             ..RowResult::default()
         };
+        let may_be_outdated = !self.is_whole && (fate == Fate::Unsent || fate.has_failed());
+        let fate = if may_be_outdated { Fate::Lost } else { fate };
         match fate {
             Fate::Certified { outcome, height, index, envelope, nth_result } => {
                 self.earlier_rows += usize::from(nth_result < self.earlier_results);
@@ -203,6 +233,7 @@ impl Report {
                 row.result = "unknown".into();
                 row.envelope = Some(envelope);
             }
+            Fate::Lost => row.result = "unknown".into(),
             Fate::Unsent => row.result = "unsent".into(),
         }
         let now = fate.outcome().and_then(|outcome| self.present.of(entry, outcome));
@@ -228,18 +259,12 @@ impl Report {
         RowResult { row: self.rows, ..row }
     }
 
-    pub(super) fn finish(self, journal: &mut Journal, output: Output) -> Result<Exit> {
+    pub(super) fn finish(self, journal: &mut Journal<impl Book>, output: Output) -> Result<Exit> {
         let Self { path, rows, counts, counts_now, earlier_rows: earlier, stopped, .. } = self;
         let mut csv = self.csv.into_inner()?;
-        if counts.contains_key("unsent") {
+        if counts.contains_key("unsent") || self.failures > 0 {
             csv.rewind()?;
-            journal.record(Event::Unsent(Results::new(&path, &mut csv)?))?;
-        } else if self.failures > 0 {
-            csv.rewind()?;
-            let results = Results::new(&path, &mut csv)?;
-            if !journal.failed.contains(&results) {
-                journal.record(Event::Failed(results))?;
-            }
+            journal.will_report(Results::new(&path, &mut csv)?, counts.contains_key("unsent"))?;
         }
         csv.rewind()?;
         files::replace_from(&path, csv)?;
@@ -255,8 +280,13 @@ impl Report {
             );
         }
         match &stopped {
+            Some(stop) if stop.is_behind => text += &format!("\nstopped: {}", stop.reason),
             Some(stop) => {
                 text += &format!("\nstopped: {}\nRun the same command again to go on.", stop.reason)
+            }
+            None if counts.contains_key("unknown") => {
+                text += "\nThe rows that are `unknown` have run, and are never sent again. Validators have pruned \
+                         their results, which `tallyrun recover --export` finds."
             }
             None if self.failures > 0 => {
                 text += &format!(

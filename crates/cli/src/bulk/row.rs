@@ -4,8 +4,8 @@ use std::borrow::Cow;
 
 use anyhow::{Context, Result, ensure};
 use tallyrun_protocol::{
-    AccountId, AssetId, Booking, Cancellation, Dated, Digest, Instruction, NewMark, Reference,
-    SettlementSet, Side, TradeId, Transaction, Waiver,
+    AccountId, AssetId, Booking, Cancellation, Dated, Digest, Instruction, NewMark, PartyId,
+    Reference, SettlementSet, Side, TradeId, Transaction, Waiver, Withholding,
 };
 
 use super::doubts::Amounts;
@@ -53,6 +53,8 @@ const KINDS: &[(&str, Kind)] = &[
     ("book", Kind::Book),
     ("settle", Kind::Settle),
     ("waive", Kind::Waive),
+    ("withhold", Kind::Withhold),
+    ("unwithhold", Kind::Unwithhold),
 ];
 
 const MARKS: &[(&str, RowMark)] = &[
@@ -102,6 +104,8 @@ enum Kind {
     Book,
     Settle,
     Waive,
+    Withhold,
+    Unwithhold,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -160,9 +164,14 @@ impl<'a> Row<'a> {
             Kind::Cancel => Transaction::Cancel(self.trade_and_members(assets)?.into()),
             Kind::Settle => Transaction::Settle(self.set(assets)?),
             Kind::Waive => Transaction::Waive(self.waiver(assets)?.into()),
+            Kind::Withhold | Kind::Unwithhold => {
+                let (member, obligation) = self.side(assets)?;
+                let on = self.kind == Kind::Withhold;
+                Transaction::Withhold(Withholding { member, obligation, on }.into())
+            }
         };
         // A cancellation is of the whole instruction, whatever its terms, and so is a stop.
-        let is_bare = self.kind == Kind::Cancel
+        let is_bare = matches!(self.kind, Kind::Cancel | Kind::Withhold | Kind::Unwithhold)
             || matches!(self.mark, Some(RowMark::Stopped | RowMark::StoppedAll | RowMark::None));
         let has_currency = matches!(
             transaction,
@@ -274,10 +283,15 @@ impl<'a> Row<'a> {
         Ok(set)
     }
 
-    fn waiver(&mut self, assets: &Assets) -> Result<Waiver> {
+    fn side(&mut self, assets: &Assets) -> Result<(PartyId, Digest)> {
         let member = assets.party(given(self.member.take(), "member")?).context("member")?;
         let [obligation] =
-            self.obligations()?.try_into().ok().context("a waiver has one obligation")?;
+            self.obligations()?.try_into().ok().context("this kind of row has one obligation")?;
+        Ok((member, obligation))
+    }
+
+    fn waiver(&mut self, assets: &Assets) -> Result<Waiver> {
+        let (member, obligation) = self.side(assets)?;
         let signed = |unit: Unit, text: Option<&Cow<str>>, column: &'static str| -> Result<i128> {
             let text = given(text, column)?;
             let (sign, digits) = text.strip_prefix('-').map_or((1, &**text), |digits| (-1, digits));

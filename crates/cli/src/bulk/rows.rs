@@ -1,10 +1,11 @@
-//! The rows of a bulk file, and how they are cut into envelopes.
+//! The rows of a bulk file.
 
 use std::{io::Read, path::Path};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use tallyrun_client::{InSeconds, LinkedGroup};
-use tallyrun_protocol::{Entry, Envelope, Malformed};
+use tallyrun_protocol::{Entry, Malformed, Reference};
+use tallyrun_sender::{ENVELOPE_ENTRIES, ENVELOPE_WORK};
 
 use super::{
     doubts,
@@ -13,14 +14,9 @@ use super::{
 };
 use crate::{
     assets::{self, Assets},
-    premises::Written,
+    premises::{Broken, Written},
     table::{Cells, MAY_BE_CUT, Others, Table},
 };
-
-/// What an envelope has for entries beside the most signers, each with a key and a signature.
-pub(super) const ENVELOPE_WORK: usize = Envelope::MAX_BYTES - 100 * Envelope::MAX_SIGNERS;
-/// However short the rows are, so that an interrupted run has little in doubt.
-pub(super) const ENVELOPE_ROWS: usize = 3_500;
 
 /// How a file is to be read.
 pub(super) struct Reading<'a> {
@@ -32,12 +28,20 @@ pub(super) struct Reading<'a> {
     pub is_new: bool,
 }
 
+pub(super) struct Summary {
+    /// That of the `file` row.
+    pub reference: Option<Reference>,
+    /// A new file is refused for these.
+    pub unsignable: Vec<Broken>,
+}
+
 /// The rows so far that are linked to the next.
 #[derive(Default)]
 struct OpenGroup {
     rows: usize,
     work: usize,
     rules: LinkedGroup,
+    flaw: Option<anyhow::Error>,
 }
 
 impl Reading<'_> {
@@ -47,7 +51,7 @@ impl Reading<'_> {
         &self,
         source: impl Read,
         mut keep: impl FnMut(&Entry, Written) -> Result<()>,
-    ) -> Result<()> {
+    ) -> Result<Summary> {
         let name = self.path.display();
         let others = if self.is_new { Others::Named(self.ignored) } else { Others::AsBefore };
         let table =
@@ -55,39 +59,74 @@ impl Reading<'_> {
         let mut rows = 0;
         let mut total = Sum::default();
         let mut open = OpenGroup::default();
+        let mut stated = None;
+        let mut unsignable = Vec::new();
         table.read(self.path, source, |cells| {
+            if self.is_new {
+                doubts::check_ids(cells)?;
+            }
+            if cells.text("kind").is_some_and(|kind| kind.eq_ignore_ascii_case("file")) {
+                ensure!(rows == 0 && stated.is_none(), "kind: only the first row can be `file`");
+                stated = Some(file_row(cells)?);
+                return Ok(());
+            }
             rows += 1;
             // A bad row ends its group, so that those after it are not blamed too.
             let mut group = std::mem::take(&mut open);
-            let (entry, written) = self.entry(cells, rows as u64, &mut total)?;
-            if self.is_new {
-                group.rules.add(&entry.transaction);
+            let totals =
+                Totals { rows: self.totals.rows.or(stated.map(|(_, count)| count)), ..self.totals };
+            let (entry, written) = self.entry(cells, rows as u64, totals, &mut total)?;
+            if let Err(flaw) = InSeconds::check(std::slice::from_ref(&entry)) {
+                let column =
+                    if matches!(flaw, InSeconds::TradeId(_)) { "trade" } else { "settle_on" };
+                group.flaw = Some(anyhow!(flaw).context(column));
             }
+            if let Some(flaw) = group.flaw.take_if(|_| self.is_new) {
+                return Err(flaw);
+            }
+            group.rules.add(&entry.transaction);
             group.rows += 1;
             group.work += entry.most_work() as usize;
             ensure!(
-                group.rows <= ENVELOPE_ROWS && group.work <= ENVELOPE_WORK,
-                "a linked group may have at most {ENVELOPE_ROWS} rows and {ENVELOPE_WORK} work"
+                group.rows <= ENVELOPE_ENTRIES && group.work <= ENVELOPE_WORK,
+                "a linked group may have at most {ENVELOPE_ENTRIES} rows and {ENVELOPE_WORK} work"
             );
             if entry.linked {
                 open = group;
-            } else {
+            } else if self.is_new {
                 group.rules.finish().context("linked")?;
+            } else if let Some(flaw) = group.flaw.or(group.rules.finish().err().map(Into::into)) {
+                let group = rows - group.rows..rows;
+                let error = flaw.context(format!("rows {} to {rows}", group.start + 1));
+                unsignable.push(Broken { group, error });
             }
             keep(&entry, written)
         })?;
         ensure!(open.rows == 0, "{name}: {}", Malformed::OpenLink);
         ensure!(rows > 0, "{name} has no rows below its header");
+        if let Some((_, count)) = stated {
+            ensure!(
+                count == rows,
+                "{name} has {rows} rows below its `file` row, which says {count}; get the whole file"
+            );
+        }
         let remedy = if self.is_new {
             "get the whole file, or correct that option"
         } else {
             "this file has begun, so do not replace it: correct that option, or leave it out"
         };
-        self.totals.check(rows, total).map_err(|error| anyhow!("{name}: {error}; {remedy}"))
+        self.totals.check(rows, total).map_err(|error| anyhow!("{name}: {error}; {remedy}"))?;
+        Ok(Summary { reference: stated.map(|(reference, _)| reference), unsignable })
     }
 
-    fn entry(&self, cells: &Cells, number: u64, total: &mut Sum) -> Result<(Entry, Written)> {
-        let Self { assets, totals, .. } = *self;
+    fn entry(
+        &self,
+        cells: &Cells,
+        number: u64,
+        totals: Totals,
+        total: &mut Sum,
+    ) -> Result<(Entry, Written)> {
+        let assets = self.assets;
         let mut row = Row::new(cells)?;
         let stops_one_trade = row.stops_one_trade();
         let flags = [("linked", row.linked), ("hold", row.hold)];
@@ -100,9 +139,6 @@ impl Reading<'_> {
         let amounts = row.written_amounts(assets)?;
         if self.is_new {
             doubts::check_amounts(&entry.transaction, &amounts)?;
-            if let Some((instruction, _)) = entry.transaction.instruction() {
-                InSeconds::check_id(instruction.trade, instruction.valid_until).context("trade")?;
-            }
             if let Some(column) = cells.unended {
                 doubts::check_end(column, &entry.transaction, &amounts, totals)?;
                 // A time that is cut can be a date, or have another offset.
@@ -124,15 +160,15 @@ impl Reading<'_> {
     }
 }
 
-/// How many of the first rows go into one envelope, which never splits a linked group.
-pub(super) fn next_envelope(entries: &[Entry]) -> usize {
-    let mut work = 0;
-    let fitting = entries.iter().take(ENVELOPE_ROWS).take_while(|entry| {
-        work += entry.most_work() as usize;
-        work <= ENVELOPE_WORK
-    });
-    let most = &entries[..fitting.count()];
-    most.iter().rposition(|entry| !entry.linked).expect("reading bounds the groups") + 1
+/// The reference and the number of rows that a row of the kind `file` states.
+fn file_row(cells: &Cells) -> Result<(Reference, usize)> {
+    let is_stray = |column: &&&str| {
+        !["kind", "reference", "quantity"].contains(column) && cells.text(column).is_some()
+    };
+    if let Some(column) = COLUMNS.iter().find(is_stray) {
+        bail!("this kind of row has no `{column}`");
+    }
+    Ok((cells.required("reference")?, cells.required("quantity")?))
 }
 
 #[cfg(test)]

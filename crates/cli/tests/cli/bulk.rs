@@ -1,5 +1,4 @@
 use rustix::process::Signal;
-use serde_json::Value;
 use tallyrun_protocol::{
     AccountId, AssetId, Digest, Entry, Envelope, PartyId, Transaction, development,
 };
@@ -87,12 +86,9 @@ fn results_under_an_earlier_name_do_not_go_on_calling_paid_rows_unsent() {
     let shell = Shell::new();
     let _devnet = shell.devnet("--validators 1");
     shell.write("day.csv", &format!("{HEADER}{}", "transfer,100,101,id:0,1,,\n".repeat(12_000)));
-    let mut away: Value = serde_json::from_str(&shell.read("net/network.json")).unwrap();
-    away["validators"][0]["api"] = "http://127.0.0.1:1".into();
-    shell.write("net/away.json", &away.to_string());
+    begin_journal(&shell, "day.csv");
     for name in ["first.csv", "second.csv"] {
-        let options = "--network net/away.json --timeout 100ms --results";
-        shell.expect(6, &format!("submit day.csv {options} {name}"));
+        shell.expect(6, &format!("submit day.csv --status --results {name}"));
         assert!(shell.read(name).contains("unsent"));
     }
     assert!(!shell.path("first.csv").exists());

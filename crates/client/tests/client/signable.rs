@@ -110,10 +110,6 @@ async fn repos_close_outs_and_replacements_are_signed() {
 async fn no_device_is_asked_to_sign_what_no_validator_would_parse() {
     let client = Stage::with_home(Act::Honest).await.client();
     let entries = vec![Entry::new(waive(0, NewMark::Stopped)); 1_100];
-    for signed in [
-        client.sign_with(entries.clone(), &[&NotToBeAsked]).await,
-        client.sign_as_given(client.now(), entries, &[&NotToBeAsked]).await,
-    ] {
-        assert!(matches!(signed, Err(SignError::Malformed(_))));
-    }
+    let signed = client.sign_with(entries, &[&NotToBeAsked]).await;
+    assert!(matches!(signed, Err(SignError::Malformed(_))));
 }

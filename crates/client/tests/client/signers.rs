@@ -82,9 +82,8 @@ async fn an_instruction_that_is_dated_in_seconds_is_not_signed() {
     for entries in [plain(seconds), dated(seconds)] {
         let refusal = client.sign(entries.clone(), &[&key]).unwrap_err();
         assert!(refusal.to_string().ends_with(&advice), "{refusal}");
-        let refusal = client.sign_with(entries.clone(), &[&key]).await.unwrap_err();
+        let refusal = client.sign_with(entries, &[&key]).await.unwrap_err();
         assert!(refusal.to_string().ends_with(&advice), "{refusal}");
-        assert!(client.sign_as_given(client.now(), entries, &[&key]).await.is_ok());
     }
     // Ten digits that are no near date may be a serial number.
     for entries in [plain(tomorrow.0), dated(tomorrow.0), plain(4_000_000_001), dated(0)] {

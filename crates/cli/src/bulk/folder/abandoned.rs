@@ -5,12 +5,13 @@ use std::collections::{BTreeSet, HashSet};
 use anyhow::Result;
 use tallyrun_iso20022::incoming::{Reason, Subject};
 
+use super::records::Journal;
 use super::{
     history::{Decision, History, Message},
     inbox::Arrival,
     survey::Survey,
 };
-use crate::{bulk::journal::Journal, session::Session};
+use crate::session::Session;
 
 const WAS_REMOVED: &str = "its file was removed before it was sent";
 /// This refusal is not answered, since a member would instruct the trade anew.
@@ -22,10 +23,10 @@ pub(super) async fn refusals(
     journal: &Journal,
     session: &Session,
 ) -> Result<Vec<Message>> {
-    let Some(first) = journal.messages.iter().position(Message::is_dropped) else {
+    let Some(first) = journal.book.messages.iter().position(Message::is_dropped) else {
         return Ok(Vec::new());
     };
-    let messages = &journal.messages[first..];
+    let messages = &journal.book.messages[first..];
     let mut spoken_of: HashSet<_> = arrivals.iter().map(Arrival::subject).collect();
     let last_words = messages.iter().rev().filter(|it| spoken_of.insert(it.subject));
     let abandoned = Vec::from_iter(last_words.filter(|message| message.is_dropped()));
@@ -33,7 +34,8 @@ pub(super) async fn refusals(
     let dropped = messages.iter().filter(|message| subjects.contains(&message.subject));
     let terms = Vec::from_iter(dropped.filter_map(|message| message.dropped_terms.as_deref()));
     let days = Vec::from_iter(BTreeSet::from_iter(terms.iter().map(|it| it.trade_date())));
-    let survey = Survey::of_terms(&terms, &History::of(journal), &journal.foreign, session).await?;
+    let survey =
+        Survey::of_terms(&terms, &History::of(journal), &journal.book.foreign, session).await?;
     let refusal = |message: &Message| {
         let text = match message.subject {
             Some(Subject::Instruction(it)) if !survey.under(it, &days).is_empty() => WAS_SENT,

@@ -9,6 +9,7 @@ use tallyrun_iso20022::incoming::{CancellationRequest, Reason, Subject};
 use tallyrun_protocol::{
     Entry, Instruction, Mark, NewMark, Obligation, Outcome, Reference, Transaction, Waiver,
 };
+use tallyrun_sender::Fate;
 
 use super::{
     book::Book,
@@ -19,7 +20,7 @@ use super::{
     terms::Vocabulary,
     twins,
 };
-use crate::{bulk::fates::Fate, premises, session::Session};
+use crate::{premises, session::Session};
 
 /// The code for a request that describes another instruction than the one which it names.
 pub(super) const CONTRADICTS: &str = "NRGM";

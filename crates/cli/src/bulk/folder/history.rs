@@ -8,9 +8,9 @@ use tallyrun_iso20022::incoming::{Reason, Subject};
 use tallyrun_protocol::{
     DatedInstruction, Digest, Entry, Height, Outcome, Reference, Timestamp, Transaction,
 };
+use tallyrun_sender::Fate;
 
-use super::{MESSAGES_PER_LINE, likeness::Particulars};
-use crate::bulk::{fates::Fate, journal::Journal};
+use super::{MESSAGES_PER_LINE, likeness::Particulars, records::Journal};
 
 /// A run of `submit`, by how many messages the journal had before it.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -162,14 +162,14 @@ pub(super) struct History<'a> {
 
 impl<'a> History<'a> {
     pub(super) fn of(journal: &'a Journal) -> Self {
-        let mut rows = journal.fates().map(|mut fate| {
+        let mut rows = journal.sent.fates().map(|mut fate| {
             // A request whose mark was there already stands just as if it had set it.
             if let Fate::Certified { outcome: outcome @ Outcome::AlreadyMarked, .. } = &mut fate {
                 *outcome = Outcome::Pending;
             }
             fate
         });
-        let messages = &journal.messages;
+        let messages = &journal.book.messages;
         let fates = messages.iter().map(|message| message.entry().and_then(|_| rows.next()));
         let mut first_runs = HashMap::with_capacity(messages.len());
         let ages = messages.iter().map(|message| match message.decision {
@@ -206,6 +206,6 @@ impl<'a> History<'a> {
 /// The place of the first message whose row has no result in the journal.
 pub(super) fn first_unfinished(journal: &Journal) -> usize {
     let mut rows =
-        journal.messages.iter().enumerate().filter(|(_, message)| message.entry().is_some());
-    rows.nth(journal.certified_rows()).map_or(journal.messages.len(), |(nth, _)| nth)
+        journal.book.messages.iter().enumerate().filter(|(_, message)| message.entry().is_some());
+    rows.nth(journal.sent.entries()).map_or(journal.book.messages.len(), |(nth, _)| nth)
 }

@@ -264,19 +264,64 @@ fn a_column_that_the_kind_lacks_or_does_not_use_is_named() {
 }
 
 #[test]
-fn the_fullest_envelope_fits_and_splits_no_group() {
-    let (from, to, asset) = (AccountId(u64::MAX), AccountId(u64::MAX - 1), AssetId(u64::MAX));
-    let transaction = Transaction::Trade { from, to, asset, quantity: !0, cash: !0 };
-    let mut entries = vec![Entry::new(transaction).with_reference(u64::MAX.into()); 5_000];
-    let keys: Vec<_> =
-        (0..Envelope::MAX_SIGNERS as u64).map(|n| development::party_key(PartyId(n))).collect();
-    let fullest = entries[..next_envelope(&entries)].to_vec();
-    let network = tallyrun_protocol::Digest::ZERO;
-    Envelope::sign(network, Timestamp(!0), !0, fullest, &Vec::from_iter(&keys)).unwrap();
+fn a_file_row_states_the_reference_and_shows_any_cut() {
+    let whole =
+        format!("{PAYMENTS},reference\nfile,,,,2,PAY-7\n{}", "transfer,1,2,USD,1.00,\n".repeat(2));
+    let references = Vec::from_iter(rows(&whole).unwrap().iter().map(|entry| entry.reference));
+    assert_eq!(references, [1.into(), 2.into()]);
+    for end in 0..whole.len() - 1 {
+        assert!(rows(&whole[..end]).is_err(), "{}", &whole[..end]);
+    }
+    for (text, words) in [
+        (whole.replace(",2,PAY", ",3,PAY"), "has 2 rows below its `file` row, which says 3"),
+        (whole.replace("PAY-7", ""), "line 2: reference: it is empty"),
+        (whole.replace("file,,", "file,1,"), "line 2: this kind of row has no `from`"),
+        (format!("{whole}file,,,,2,PAY-8\n"), "line 5: kind: only the first row can be `file`"),
+    ] {
+        assert!(problems(&text)[0].contains(words), "{:?}", problems(&text));
+    }
+}
 
-    let last = next_envelope(&entries) - 1;
-    entries[last].linked = true;
-    assert_eq!(next_envelope(&entries), last);
+#[test]
+fn an_id_that_a_spreadsheet_has_spoilt_is_refused() {
+    let payment = |column, id| format!("{PAYMENTS},{column}\ntransfer,1,2,USD,1.00,\"{id}\"\n");
+    let instruction = |id| {
+        format!("{INSTRUCTIONS},cash\ndeliver,{},0\n", TERMS.replace(",T,", &format!(",\"{id}\",")))
+    };
+    for id in [
+        "2.02701E+13",
+        "2,02701E+13",
+        "1e+15",
+        "#N/A",
+        "#REF!",
+        "#NAME?",
+        "#DIV/0!",
+        "Err:502",
+        "###",
+    ] {
+        for column in ["reference", "to_reference"] {
+            is_doubted(&payment(column, id), &format!("line 2: {column}: `{id}` is a"));
+        }
+        is_doubted(&instruction(id), &format!("line 2: trade: `{id}` is a"));
+    }
+    is_doubted(&instruction("2.02701E+13@1803916800000"), "line 2: trade: `2.02701E+13@");
+    for id in ["20270110000417", "12E45", "#417", "TYPE+1", "1.5"] {
+        rows(&payment("reference", id)).unwrap();
+        rows(&instruction(id)).unwrap();
+    }
+}
+
+#[test]
+fn a_row_withholds_a_side_or_lets_it_go() {
+    let obligation = Digest([7; 32]);
+    for (kind, on) in [("withhold", true), ("unwithhold", false)] {
+        let read = rows(&format!("kind,member,obligation\n{kind},3,{obligation}\n")).unwrap();
+        let withholding = Withholding { member: PartyId(3), obligation, on };
+        assert_eq!(read[0].transaction, Transaction::Withhold(withholding.into()));
+        let part = format!("kind,member,obligation,quantity\n{kind},3,{obligation},5\n");
+        assert!(problems(&part)[0].ends_with("has no `quantity`"));
+        is_doubted(&format!("kind,obligation,member\n{kind},{obligation},3"), "line 2: member: ");
+    }
 }
 
 const DAY: &str = "kind,member,account,counterparty,trade,valid_until,asset,quantity,cash,hold\n\
