@@ -36,7 +36,7 @@ that leaves it out although
 
 A chain that is stalled, or that is slow to order any lane, overtakes nothing. To appear in a proposal only postpones
 the decision until that height is executed, since the block may be abandoned or the envelope dropped from it. No hold
-ends in admission before 600 ms. The code is [`admission/holds.rs`](../crates/node/src/admission/holds.rs).
+ends in admission before 600 ms. The code is [`admission/holds.rs`](../crates/admission/src/holds.rs).
 
 Nearly every hold ends with the envelope in another lane. So until one is overdue, it costs no signature check and no
 look into the store.
@@ -47,7 +47,7 @@ To admit an overdue envelope is a *rescue*. If many envelopes are overdue by mis
 that makes more of them overdue. Three limits break that circle.
 
 - All validators' rescues together may add about a quarter to the chain's recent work, and one party may use half of a
-  validator's part ([`admission/rescues.rs`](../crates/node/src/admission/rescues.rs)). The budget is spent only after
+  validator's part ([`admission/rescues.rs`](../crates/admission/src/rescues.rs)). The budget is spent only after
   the signatures are checked, so that a stranger's forgeries cannot use up a party's rescues.
 - A validator in a backlog or under strain is no standby. Envelopes are then overdue because their leads have refused
   them, and each would get in through several standbys.

@@ -6,7 +6,7 @@
 
 | Limit | Was | Is |
 |---|---|---|
-| Work that awaits a certificate | 16 MiB | What this validator [executes in `max_lag_ms`](../crates/node/src/admission/speed.rs), between 16 and 64 MiB |
+| Work that awaits a certificate | 16 MiB | What this validator [executes in `max_lag_ms`](../crates/admission/src/speed.rs), between 16 and 64 MiB |
 | Work that waits in all lanes | Two full blocks | Five, which is a second's. We had forgotten that work stays in its lane until it commits |
 | What a lane takes | `max_lane_work`, of which heavy parties got half | Twice that. What it seals is bounded as before |
 

@@ -2,11 +2,12 @@
 
 use std::{iter, sync::Arc, time::Instant};
 
+use tallyrun_admission::lag::Transactions;
 use tallyrun_consensus::SyncId;
 use tallyrun_protocol::{Block, Checkpoint, Envelope, EpochChange, EpochRecord, LaneLimits};
 use tokio::sync::mpsc;
 
-use crate::{admission::lag::Transactions, setup::config::Config};
+use crate::setup::config::Config;
 
 /// Unbounded, but the ordering thread empties it at every wake-up, and the ingress sends no more than
 /// the lane has room for.

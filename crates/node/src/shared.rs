@@ -22,7 +22,7 @@
 //! | `certification` | `execute`: results; `ordering` and `execute`: certificates | `api`, `transfer` |
 //! | `tickets`, `holds` | `ordering` and `execute`: what became of an envelope | `api` |
 //! | `latest` | `execute`: new transactions; `api`: those of history | `api` |
-//! | `credits`, `rescues` | `execute`: room for a party's admissions, and a standby's | `api` |
+//! | `budgets` | `execute`: room for a party's admissions, and a standby's | `api` |
 //! | `snapshot_store` | `snapshots` and `transfer`: files | `queries`, `execute` |
 
 use std::{sync::Arc, time::Instant};
@@ -30,14 +30,13 @@ use std::{sync::Arc, time::Instant};
 use anyhow::Result;
 use parking_lot::Mutex;
 use strum::VariantNames;
+use tallyrun_admission::{budgets::Budgets, holds::Holds, refusal::Reason};
 use tallyrun_ledger::Registry;
 use tallyrun_protocol::Epochs;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    admission::{
-        credits::Credits, holds::Holds, refusal::Reason, rescues::RescueBudget, tickets::Tickets,
-    },
+    admission::tickets::Tickets,
     api,
     certification::Certification,
     execution::{self, latest::Latest, queue::ExecutionQueue, sigverify::SigVerify},
@@ -95,8 +94,7 @@ pub(crate) fn deal(
         Arc::new(Certification::open(metrics.stages.certificate.clone(), &config.data)?);
     let tickets = Tickets::default();
     let holds = Holds::new(me, committee.seats());
-    let credits = Arc::new(Mutex::new(Credits::new(Instant::now())));
-    let rescues = Arc::new(Mutex::new(RescueBudget::new(committee.size())));
+    let budgets = Arc::new(Mutex::new(Budgets::new(committee.size(), Instant::now())));
     let snapshot_store = Arc::new(SnapshotStore::new(&config.data).beside(history.clone()));
 
     Ok(Dealt {
@@ -128,8 +126,7 @@ pub(crate) fn deal(
             old_blocks: api::old_blocks::cache(),
             tickets: tickets.clone(),
             holds: holds.clone(),
-            credits: credits.clone(),
-            rescues: rescues.clone(),
+            budgets: budgets.clone(),
             latest: latest.clone(),
             releases: releases.reader(),
             metrics: metrics.clone(),
@@ -201,8 +198,7 @@ pub(crate) fn deal(
             snapshot_store,
             tickets,
             holds,
-            credits,
-            rescues,
+            budgets,
             latest,
             metrics,
         },

@@ -6,7 +6,7 @@ use rand::RngExt;
 use tallyrun_consensus::{
     Certificates, Event, Message, Now, Provenance, Record, Replica, ReplicaSetup,
 };
-use tallyrun_protocol::{Epoch, EpochChange, Epochs, Height, Timestamp, ValidatorId};
+use tallyrun_protocol::{BatchBody, Epoch, EpochChange, Epochs, Height, Timestamp, ValidatorId};
 
 use super::{
     Dice,
@@ -199,6 +199,17 @@ impl Machine {
     pub(super) fn answerable_since(&self, height: Height) -> Option<u64> {
         let first = self.answerable.partition_point(|&(reached, _)| reached < height);
         self.answerable.get(first).map(|&(_, ms)| ms)
+    }
+}
+
+impl Process {
+    /// The work of the envelopes that wait for the core.
+    pub(super) fn submitted_work(&self) -> u64 {
+        let work = |event: &Event| match event {
+            Event::Submit(envelope) => BatchBody::envelope_work(envelope),
+            _ => 0,
+        };
+        self.inbox.iter().map(work).sum()
     }
 }
 

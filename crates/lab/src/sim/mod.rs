@@ -227,6 +227,9 @@ fn report_totals(passed: &[(u64, Summary)]) {
         total(|it| it.members[1]),
         total(|it| it.members[2]),
     );
+    let refusals = members::add_up(passed.iter().map(|(_, summary)| &summary.refusals));
+    let refusals = refusals.iter().map(|(reason, count)| format!("{reason} {count}"));
+    println!("refusals by honest validators: {}", Vec::from_iter(refusals).join(", "));
     let mean = total(|it| it.recovery_ms) / passed.len() as u64;
     let mut all = Vec::from_iter(passed.iter().map(|(_, it)| it.recovery_ms));
     let [p99, p999] = [990, 999].map(|rank| *all.select_nth_unstable(passed.len() * rank / 1000).1);

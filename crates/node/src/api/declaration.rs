@@ -10,12 +10,12 @@ use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use axum::extract::State;
+use tallyrun_admission::purpose::Purpose;
 use tallyrun_ledger::Holder;
 use tallyrun_protocol::{Entry, Envelope, NEWEST_PROTOCOL, Timestamp, Transaction, api::Code};
 use tokio::time::sleep;
 
 use crate::{
-    admission::purpose::Purpose,
     api::{
         ingress::Ingress,
         reply::{Format, Reply},

@@ -21,6 +21,7 @@ use std::{
 use anyhow::Result;
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use rand::seq::SliceRandom;
+use tallyrun_admission::room::NodeStatus;
 use tallyrun_net::LinkStatus;
 use tallyrun_protocol::{Epoch, EpochChange, Epochs, ValidatorId, codec};
 use tokio::{
@@ -34,7 +35,6 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    admission::room::NodeStatus,
     clients::address::host_of,
     mailbox::{Input, Mailbox},
     runtime::published::Reader,

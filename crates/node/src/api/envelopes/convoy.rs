@@ -13,6 +13,7 @@ use futures::{
     stream::FuturesUnordered,
 };
 use parking_lot::Mutex;
+use tallyrun_admission::purpose::Purpose;
 use tallyrun_protocol::{
     Envelope,
     api::{
@@ -32,7 +33,6 @@ use super::{
     submission::{Offered, Role},
 };
 use crate::{
-    admission::purpose::Purpose,
     api::{
         extract::{Caller, malformed},
         history::{self, Search},

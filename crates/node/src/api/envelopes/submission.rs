@@ -1,5 +1,6 @@
 //! One submission, from the envelope to its first answer.
 
+use tallyrun_admission::purpose::Purpose;
 use tallyrun_protocol::{
     Checkpoint, Envelope, Height,
     api::{Code, Fate, Problem, Wait},
@@ -12,7 +13,6 @@ use super::{
     standby::Standby,
 };
 use crate::{
-    admission::purpose::Purpose,
     api::{
         history::{self, Search},
         ingress::Ingress,
