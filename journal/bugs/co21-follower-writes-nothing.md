@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** The core asks for a sync only to sign, so the records stayed in memory. The simulator's driver syncs after each commit, and so could not show it.
 
-**Fix.** The driver syncs each second if a block has committed since the last sync.
+**Fix.** The driver syncs each second if a block has committed since the last sync. Since 0.5.0 the core decides that, half a second after the commit, and the simulator has no rule of its own.
 
 **Cost.** At most one more sync a second, which was not measured.
 

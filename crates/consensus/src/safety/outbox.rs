@@ -9,6 +9,10 @@ use crate::{
     safety::{rules::Permit, verifier::Verifier},
 };
 
+/// The longest that a commit stays off the disk. A node that signs nothing syncs for no other reason, and its disk may
+/// be the last that is left.
+const COMMIT_SYNC_MS: u64 = 500;
+
 pub(crate) struct Outbox {
     me: ValidatorId,
     others: Vec<ValidatorId>,
@@ -19,6 +23,9 @@ pub(crate) struct Outbox {
     pub stored_qc: View,
     /// Whether to sync although no message waits for that.
     wants_sync: bool,
+    /// Whether the chain has moved on since the last sync was asked for, and when the next is due for that.
+    has_unsynced_commit: bool,
+    commit_sync_ms: Option<u64>,
     /// The earliest time for which anything is waiting.
     alarm_ms: u64,
 }
@@ -33,6 +40,8 @@ impl Outbox {
             requested: SyncId(0),
             stored_qc: View(0),
             wants_sync: false,
+            has_unsynced_commit: false,
+            commit_sync_ms: None,
             alarm_ms: 0,
         }
     }
@@ -40,6 +49,8 @@ impl Outbox {
     /// The driver may still be syncing for the last epoch's outbox.
     pub(crate) fn follow(&mut self, last: &Self) {
         self.requested = last.requested;
+        self.has_unsynced_commit = last.has_unsynced_commit;
+        self.commit_sync_ms = last.commit_sync_ms;
     }
 
     /// All who are sent the chain: the other validators, and the observers.
@@ -55,7 +66,13 @@ impl Outbox {
         if let Record::Safety(safety) = &record {
             self.stored_qc = safety.certificates.qc.as_ref().map_or(View(0), |qc| qc.view);
         }
+        self.has_unsynced_commit |= matches!(record, Record::Commit(_) | Record::Restore(_));
         self.push(Action::Append(record));
+    }
+
+    /// For a [`Record::Restore`] that goes to the driver between two epochs' outboxes.
+    pub(crate) fn note_restore(&mut self) {
+        self.has_unsynced_commit = true;
     }
 
     pub(crate) fn send(
@@ -134,12 +151,22 @@ impl Outbox {
         self.wants_sync = true;
     }
 
-    pub(crate) fn take(&mut self) -> Vec<Action> {
+    /// This alone decides when records are synced.
+    pub(crate) fn take(&mut self, now_ms: u64) -> Vec<Action> {
         let is_awaited = self.held.back().is_some_and(|(id, _)| *id > self.requested);
-        if std::mem::take(&mut self.wants_sync) || is_awaited {
+        if std::mem::take(&mut self.wants_sync) || is_awaited || self.is_commit_overdue(now_ms) {
+            self.has_unsynced_commit = false;
+            self.commit_sync_ms = None;
             self.requested.0 += 1;
             self.push(Action::Sync(self.requested));
         }
         std::mem::take(&mut self.actions)
+    }
+
+    fn is_commit_overdue(&mut self, now_ms: u64) -> bool {
+        self.has_unsynced_commit && {
+            let due_ms = *self.commit_sync_ms.get_or_insert(now_ms + COMMIT_SYNC_MS);
+            self.is_due(now_ms, due_ms)
+        }
     }
 }

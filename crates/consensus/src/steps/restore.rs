@@ -43,10 +43,16 @@ impl Consensus {
     }
 
     /// The only way to a [`Record::Restore`], after which the log lets go of all that is below `block`.
-    pub(crate) fn skip_to(&self, block: &Block) -> impl Iterator<Item = Record> + use<> {
+    fn skip_to(&self, block: &Block) -> impl Iterator<Item = Record> + use<> {
         let stranded = self.whole_blocks_up_to(block.height);
         let stranded = (!stranded.is_empty()).then_some(Record::Stranded(stranded));
         stranded.into_iter().chain([Record::Restore(block.clone())])
+    }
+
+    /// The same for a block of a later epoch. Whoever calls it gives the records to the driver.
+    pub(crate) fn leave_for(&mut self, block: &Block) -> impl Iterator<Item = Record> + use<> {
+        self.outbox.note_restore();
+        self.skip_to(block)
     }
 
     fn whole_blocks_up_to(&self, height: Height) -> Vec<CommittedBlock> {
