@@ -18,7 +18,7 @@ VIEWS, PROPOSE, VOTE, CATCH_UP, AVAILABILITY, OWN_LANE, HANDOVER = (
     f"steps/{name}.rs" for name in ("views", "propose", "vote", "catch_up", "availability", "own_lane", "handover"))
 PACEMAKER, PEERS, CLOCK, DELAY = (f"liveness/{name}.rs" for name in ("pacemaker", "peers", "clock", "delay"))
 DEPUTIES, ATTENDANCE = "steps/deputies.rs", "liveness/attendance.rs"
-ELECTION = "../../protocol/src/leader_election.rs"
+ELECTION = "../../protocol/src/leader_election/rotation.rs"
 
 # For each rule: (file, text, replacement), as in run.py.
 RULES = {

@@ -42,7 +42,7 @@ pub struct Schedule {
     pub proven: Signers,
     /// Up to f that have missed a turn, the latest last.
     pub benched: Vec<ValidatorId>,
-    /// A byte for each seat. Like `passed_over`, they are zero and only hashed.
+    /// A byte for each seat, and none from protocol 3 on. Like `passed_over`, they are zero and only hashed.
     pub absences: Vec<u8>,
 }
 

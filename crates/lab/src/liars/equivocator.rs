@@ -110,7 +110,7 @@ fn break_a_rule(rogue: &mut Rogue, block: &mut BlockBody, parent: &Block) {
         7 => block.cut[lane].sequence = u64::MAX,
         8 => block.cut.truncate(lane),
         9 => block.schedule.next = [rogue.me; 2],
-        10 => block.schedule.absences.clear(),
+        10 => block.schedule.absences.push(0),
         // Its own lane goes on by one, but from a batch that was never ordered.
         _ => {
             let own = rogue.me.index();

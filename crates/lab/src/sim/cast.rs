@@ -9,7 +9,8 @@ use std::{
 use rand::RngExt;
 use tallyrun_consensus::{Bls, Config, Keyring, SignatureScheme};
 use tallyrun_protocol::{
-    Committee, Epoch, FIRST_PROTOCOL, Genesis, Parameters, ValidatorId, ValidatorKeys, development,
+    Committee, Epoch, Genesis, Parameters, RELEASED_PROTOCOL, ValidatorId, ValidatorKeys,
+    development,
 };
 
 use super::{
@@ -51,7 +52,18 @@ pub(super) struct Cast {
 
 impl Cast {
     pub(super) fn honest(validators: u16, parameters: Parameters, config: Config) -> Self {
+        Self::of_protocol(RELEASED_PROTOCOL, validators, parameters, config)
+    }
+
+    /// The network's id covers the version and draws the leaders, so a seed has another run under each.
+    pub(super) fn of_protocol(
+        protocol: u32,
+        validators: u16,
+        parameters: Parameters,
+        config: Config,
+    ) -> Self {
         let (mut genesis, keys) = founders(validators);
+        genesis.protocol = protocol;
         genesis.parameters = parameters;
         let committee = Arc::new(Committee::new(&genesis).expect("development keys are valid"));
         let parts = committee.validators().map(|id| Part { id, role: Role::Honest, config });
@@ -94,6 +106,11 @@ impl Cast {
         if role == Role::Twin {
             self.parts.push(self.parts[validator.index()]);
         }
+    }
+
+    /// The governors raise the protocol version by one as this epoch begins.
+    pub(super) fn raise_protocol(&mut self, from: Epoch) {
+        self.succession = self.succession.raised(from);
     }
 
     pub(super) fn faulty(&self) -> Vec<ValidatorId> {
@@ -141,9 +158,6 @@ fn founders(validators: u16) -> Founders {
     let make = || {
         let genesis = development::genesis(validators, 0, START);
         let keys = (0..validators).map(ValidatorId).map(development::validator_keys).collect();
-        // No ledger runs here, and the network's id draws the leaders: a seed must keep its schedule
-        // when new networks begin with another version.
-        let genesis = Genesis { protocol: FIRST_PROTOCOL, ..genesis };
         (Genesis { parties: vec![], mandates: vec![], assets: vec![], ..genesis }, keys)
     };
     MADE.lock()

@@ -175,6 +175,9 @@ impl Args {
         } = self.options;
         let flags = [
             validators.map(|validators| format!(" --validators {validators}")),
+            self.options.protocol.map(|protocol| format!(" --protocol {protocol}")),
+            self.options.raise.then(|| " --raise".into()),
+            self.options.strict_lost_disk.then(|| " --strict-lost-disk".into()),
             twins.map(|twins| format!(" --twins {twins}")),
             liars.map(|kind| format!(" --liars {kind}")),
             fast_clocks.then(|| " --fast-clocks".into()),

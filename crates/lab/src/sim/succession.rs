@@ -150,6 +150,23 @@ impl Succession {
         Self { terms: terms.into(), keys }
     }
 
+    /// The same epochs, with the next protocol version in `from` and all after it.
+    pub(super) fn raised(&self, from: Epoch) -> Self {
+        let mut terms = Vec::<Term>::new();
+        for Term { committee, due, .. } in self.terms.iter() {
+            let committee = match terms.last().filter(|_| committee.epoch() >= from) {
+                Some(last) => {
+                    let record = committee.record().clone();
+                    let record = EpochRecord { protocol: record.protocol + 1, ..record };
+                    Arc::new(last.committee.followed_by(record).expect("the keys are valid"))
+                }
+                None => committee.clone(),
+            };
+            terms.push(Term::new(committee, *due));
+        }
+        Self { terms: terms.into(), keys: self.keys.clone() }
+    }
+
     /// Whether it is too late to put this epoch off.
     pub(super) fn is_decided(&self, epoch: Epoch) -> bool {
         let before = epoch.0.checked_sub(1).map(|before| &self.terms[before as usize]);
