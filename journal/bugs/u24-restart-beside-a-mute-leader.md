@@ -20,4 +20,4 @@ State: open
 
 **Why it is open.** The two views after a start are a rule of safety, in each epoch. A bench that acts sooner, or outlasts an epoch, changes who leads, and so takes a new version of the protocol. Neither was built.
 
-**Test.** `sim-late-restart` in `.ci/seeds` searches from seed 12905 on, and is expected to fail.
+**Test.** `sim-late-restart` in `.ci/seeds` is expected to fail. Moving the decision to sync into the core drew all seeds anew. The bug then showed in 1254 and 23380, of the 13,500 that were run, so at the same rate as before.

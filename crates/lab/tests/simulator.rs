@@ -90,6 +90,24 @@ fn a_seed_replays_to_the_same_digest_and_another_does_not() {
 }
 
 #[test]
+fn a_seed_shows_a_refusal_for_backlog_and_replays() {
+    let options = Options { validators: Some(4), members: true, ..Options::default() };
+    let summary = |seed| run(seed, options).unwrap();
+    let has_backlog = |&seed: &u64| summary(seed).refusals.contains_key("backlog");
+    let seed = (0..1_000).find(has_backlog).expect("no validator refuses for backlog");
+    println!("seed {seed}");
+    assert_eq!(summary(seed), summary(seed));
+}
+
+#[test]
+fn a_raise_of_the_protocol_among_the_faults_breaks_no_promise() {
+    for seed in 0..20 {
+        let options = Options { epochs: true, raise: true, ..Options::default() };
+        run(seed, options).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    }
+}
+
+#[test]
 fn one_twin_too_many_forks_the_chain() {
     let options =
         Options { validators: Some(4), twins: Some(2), no_audit: true, ..Options::default() };
