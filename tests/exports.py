@@ -43,6 +43,11 @@ def take_back_to_format_11(database: str) -> None:
     """It undoes as much of the steps to formats 12 and 13 as they need to run again."""
     undo = """
         ALTER TABLE progress DROP block_time CASCADE;
+        DROP TABLE turns;
+        ALTER TABLE accounts DROP needs_consent CASCADE;
+        ALTER TABLE written_dated_instructions DROP withheld CASCADE;
+        ALTER TABLE written_obligations DROP low_withheld CASCADE, DROP high_withheld CASCADE;
+        ALTER TABLE obligation_events DROP low_withheld CASCADE, DROP high_withheld CASCADE;
         ALTER TABLE written_obligations DROP opening_quantity, DROP opening_cash;
         ALTER TABLE opening_instructions RENAME TO left_over;
         ALTER TABLE shards DROP turn;

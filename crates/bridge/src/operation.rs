@@ -8,7 +8,7 @@ use serde_json::{json, value::RawValue};
 use tallyrun_client::{Client, Listed, SignError, Signer, Verdict};
 use tallyrun_protocol::{
     AccountId, DatedInstruction, Digest, DuePlace, Entry, Envelope, Height, Instruction, KeyUse,
-    Obligation, PartyId, ProvenKey,
+    Obligation, OnceId, PartyId, ProvenKey, SeriesName,
     api::{ObligationFilter, Whose},
     codec,
 };
@@ -55,6 +55,14 @@ pub(crate) enum Operation {
         id: AccountId,
     },
     Assets {},
+    Series {
+        party: PartyId,
+        name: SeriesName,
+    },
+    UsedId {
+        party: PartyId,
+        id: OnceId,
+    },
     Ending {
         instruction: Instruction,
     },
@@ -174,6 +182,13 @@ impl Operation {
             Self::LookupId { id } => verdict(form, client.lookup_id(id, within).await, None),
             Self::Account { id } => {
                 form.of(client.account(id, within).await?, |account| views::account(&account))
+            }
+            Self::Series { party, name } => {
+                form.of(client.series(party, &name, within).await?, |read| views::series(&read))
+            }
+            Self::UsedId { party, id } => {
+                let read = client.used_id(party, &id, within).await?;
+                form.of(read, |read| json!({ "used_id": read.used_id() }))
             }
             Self::Assets {} => form.of(client.assets(within).await?, |all| json!(all.assets())),
             Self::Ending { instruction } => {

@@ -6,8 +6,8 @@
 use serde_json::{Value, json};
 use tallyrun_client::Verdict;
 use tallyrun_protocol::{
-    CertifiedAccount, CertifiedNotice, Checkpoint, Content, Digest, End, Ending, Envelope, Event,
-    Genesis, Height, Notice, PartyId, Timestamp, What,
+    CertifiedAccount, CertifiedGuard, CertifiedNotice, Checkpoint, Content, Digest, End, Ending,
+    Envelope, Event, Genesis, Height, Notice, PartyId, Series, Timestamp, What,
 };
 
 pub(crate) fn genesis(genesis: &Genesis) -> Value {
@@ -49,6 +49,12 @@ pub(crate) fn account(certified: &CertifiedAccount) -> Value {
     let (id, account) = (certified.state.id, &certified.state.account);
     let proof = json!(certified).to_string();
     json!({ "id": id, "height": height, "time": time, "account": account, "proof": proof })
+}
+
+pub(crate) fn series(certified: &CertifiedGuard) -> Value {
+    let Checkpoint { height, time, .. } = certified.proof.checkpoint();
+    let Series { head, turns, height: last_height } = certified.series();
+    json!({ "head": head, "turns": turns, "last_height": last_height, "height": height, "time": time })
 }
 
 pub(crate) fn notice(certified: &CertifiedNotice) -> Value {

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tallyrun_protocol::{
-    Certified, CertifiedGuard, CertifiedResult, Digest, Envelope, EnvelopeResult, GuardKey, Height,
-    OnceId, PartyId, SeriesName, Turn, results_tree,
+    Certified, CertifiedBlock, CertifiedGuard, CertifiedResult, CheckpointProof, Digest, Envelope,
+    EnvelopeResult, GuardKey, Height, Notice, OnceId, PartyId, SeriesName, Turn, results_tree,
 };
 
 use crate::{Client, ReadError, UnparsedBlock, read::OPEN_QUESTIONS};
@@ -20,19 +20,38 @@ pub struct CertifiedTurn {
 impl CertifiedTurn {
     /// Those of a block that have run and are `wanted`, in order.
     pub fn all_in(block: &UnparsedBlock, wanted: impl Fn(&Turn) -> bool) -> Vec<Self> {
-        let turns = block.executed().filter(|(envelope, result)| {
-            envelope.content().turn().is_some_and(&wanted) && result.previous_turn().is_some()
-        });
+        let turns =
+            block.executed().filter(|(envelope, result)| has_run(envelope, result, &wanted));
         let turns = Vec::from_iter(turns);
         if turns.is_empty() {
             return Vec::new();
         }
-        let results = block.results();
-        let tree = results_tree(&results, &Vec::from_iter(block.notices()));
+        let notices = Vec::from_iter(block.notices());
+        Self::certify(turns, (&block.results(), &notices), block.proof())
+    }
+
+    /// The same for a block that is parsed already.
+    pub fn all_in_parsed(block: &CertifiedBlock, wanted: impl Fn(&Turn) -> bool) -> Vec<Self> {
+        let turns =
+            block.executed().filter(|(envelope, result)| has_run(envelope, result, &wanted));
+        let turns =
+            Vec::from_iter(turns.map(|(envelope, result)| (envelope.clone(), result.clone())));
+        if turns.is_empty() {
+            return Vec::new();
+        }
+        Self::certify(turns, (&block.results, &block.notices), &block.proof)
+    }
+
+    fn certify(
+        turns: Vec<(Envelope, EnvelopeResult)>,
+        (results, notices): (&[EnvelopeResult], &[Notice]),
+        proof: &CheckpointProof,
+    ) -> Vec<Self> {
+        let tree = results_tree(results, notices);
         let certify = |(envelope, result): (_, EnvelopeResult)| {
             let leaf = results.partition_point(|other| other.first_index < result.first_index);
-            let proof = block.proof().clone();
-            Self { envelope, result: CertifiedResult { result, path: tree.path(leaf), proof } }
+            let (path, proof) = (tree.path(leaf), proof.clone());
+            Self { envelope, result: CertifiedResult { result, path, proof } }
         };
         turns.into_iter().map(certify).collect()
     }
@@ -41,6 +60,10 @@ impl CertifiedTurn {
     pub fn head(&self) -> Digest {
         Turn::head_after(&self.envelope.content().entries)
     }
+}
+
+fn has_run(envelope: &Envelope, result: &EnvelopeResult, wanted: impl Fn(&Turn) -> bool) -> bool {
+    envelope.content().turn().is_some_and(wanted) && result.previous_turn().is_some()
 }
 
 impl Client {

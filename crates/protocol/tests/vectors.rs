@@ -4,6 +4,8 @@
 
 #[path = "vectors/clearing.rs"]
 mod clearing;
+#[path = "vectors/guards.rs"]
+mod guards;
 
 use std::{env, fs};
 
@@ -97,6 +99,7 @@ fn vectors() -> Value {
         "notices": Vec::from_iter(certified_notices),
         "block": bytes(&block),
         "clearing": clearing::vectors(&committee),
+        "guards": guards::vectors(&committee),
         "pass": Pass::sign(genesis.network(), &party_key(PartyId(0)), EXPIRY, "https://one.example:8640/").to_string(),
     })
 }

@@ -10,6 +10,7 @@ import pytest
 
 import tallyrun as t
 from tallyrun._codec import U32, U64, decode, decode_as, encode
+from tallyrun.accounts import _record
 from tallyrun.proofs import Fate, NotFound, Pending, Receipt
 
 VECTORS = json.loads((Path(__file__).parents[3] / "crates/protocol/tests/vectors.json").read_text())
@@ -20,6 +21,7 @@ IDS = [bytes.fromhex(envelope["id"]) for envelope in VECTORS["envelopes"]]
 EXPIRY = VECTORS["envelopes"][0]["json"]["content"]["expiry"]
 FATES = VECTORS["fates"]
 CLEARING = VECTORS["clearing"]
+GUARDS = VECTORS["guards"]
 
 
 def fate(text: str):
@@ -39,6 +41,8 @@ def variant(fields: dict):
     readers = {
         "legs": lambda legs: tuple(variant({"leg": leg}) for leg in legs),
         "obligation": bytes.fromhex,
+        "after": bytes.fromhex,
+        "note": bytes.fromhex,
         "part": int,
         "mark": lambda mark: marks[mark] if isinstance(mark, str) else variant(mark),
         "key": proven_key,
@@ -102,7 +106,9 @@ def test_the_genesis_gives_the_network_id():
     assert later.network.hex() == VECTORS["network_with_protocol_2"]
 
 
-@pytest.mark.parametrize("vector", [*VECTORS["envelopes"], CLEARING["envelope"]])
+@pytest.mark.parametrize(
+    "vector", [*VECTORS["envelopes"], CLEARING["envelope"], GUARDS["envelope"]]
+)
 def test_signing_gives_the_same_bytes(vector):
     content = vector["json"]["content"]
     entries = [entry(fields) for fields in content["entries"]]
@@ -275,3 +281,32 @@ def test_an_amount_is_a_whole_number_of_64_bits(value):
 def test_nonsense_is_not_signed(transaction):
     with pytest.raises(t.MalformedError):
         t.Envelope.sign(GENESIS.network, EXPIRY, 0, [t.Entry("", False, transaction)], KEYS)
+
+
+def test_the_outcomes_and_flags_of_protocol_3_have_the_same_bytes():
+    for name, number in GUARDS["outcomes"]:
+        assert encode(t.Outcome(name)).hex() == number
+    side = t.Obligor(100, 0, t.Mark.WAIVED, withheld=True)
+    assert encode(side).hex() == GUARDS["obligor"]["bytes"]
+    assert decode(t.Obligor, encode(side)) == side
+    account = decode(t.Account, bytes.fromhex(GUARDS["account"]["bytes"]))
+    assert account.needs_consent and not account.frozen
+    assert encode(account).hex() == GUARDS["account"]["bytes"]
+    assert _record(account).hex() == GUARDS["account"]["record"]
+
+
+@pytest.mark.parametrize("vector", GUARDS["reads"])
+def test_a_series_or_an_id_is_proven_and_so_is_its_absence(vector):
+    is_series = "series" in vector
+    key = t.Series.key(0, vector["series"]) if is_series else t.UsedId.key(0, vector["id"])
+    assert key.hex() == vector["key"]
+
+    def verified(data: bytes):
+        read = t.CertifiedGuard.parse(data)
+        VERIFIER.guard(read, key)
+        return read.series.turns, read.used_id and read.used_id.created
+
+    expected = {"iso": (12, None), "FEE-1": (0, 25_000_000)}
+    found = verified(bytes.fromhex(vector["bytes"]))
+    assert found == expected.get(vector.get("series") or vector["id"], (0, None))
+    assert survivors(vector["bytes"], verified) == []

@@ -142,7 +142,7 @@ fn statements_and_positions_start_from_the_opening_balances() {
         query("SELECT symbol, held, net FROM positions WHERE member = 1 ORDER BY asset"),
         "EUR|9476.50|-523.50\nACME|10|10\nBOND|5.5|5.5"
     );
-    assert_eq!(query("SELECT * FROM accounts WHERE frozen"), "2|1|t");
+    assert_eq!(query("SELECT * FROM accounts WHERE frozen"), "2|1|t|f");
     let failed =
         "SELECT outcome, detail->'transfer'->>'to' FROM transactions WHERE outcome <> 'settled'";
     assert_eq!(query(failed), format!("unknown_account|{}", u64::MAX));

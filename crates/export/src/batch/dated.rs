@@ -79,6 +79,7 @@ fn row((id, side): (Digest, Side<impl Borrow<DatedInstruction>>)) -> Value {
         "settle_at": Time(dated.settle_at).to_string(),
         "net": dated.net,
         "whole": dated.whole,
+        "withheld": dated.withheld,
         "revision": dated.revision,
         "reference": reference(side.reference),
         "height": height,

@@ -22,7 +22,8 @@ use crate::{
 const REPLACE: &str = "
     state = excluded.state, quantity = excluded.quantity, cash = excluded.cash, trades = excluded.trades,
     low_member = excluded.low_member, high_member = excluded.high_member,
-    low_mark = excluded.low_mark, high_mark = excluded.high_mark, due_since = excluded.due_since";
+    low_mark = excluded.low_mark, high_mark = excluded.high_mark, due_since = excluded.due_since,
+    low_withheld = excluded.low_withheld, high_withheld = excluded.high_withheld";
 const ADD: &str = "
     quantity = stored.quantity + excluded.quantity, cash = stored.cash + excluded.cash,
     trades = stored.trades + excluded.trades,
@@ -158,10 +159,11 @@ impl Obligations {
     ) {
         let Obligation { id, quantity, cash, low, high, .. } = obligation;
         let (height, index, time) = (block.height, Nullable(index), Time(block.time));
+        let withheld = format!("{}\t{}", low.withheld, high.withheld);
         let (change, low, high) = (change.name(), low.mark, high.mark);
         writeln!(
             self.events,
-            "{height}\t{index}\t{time}\t\\\\x{id}\t{change}\t{quantity}\t{cash}\t{low}\t{high}"
+            "{height}\t{index}\t{time}\t\\\\x{id}\t{change}\t{quantity}\t{cash}\t{low}\t{high}\t{withheld}"
         )
         .expect("a string takes any text");
     }
@@ -232,6 +234,8 @@ impl Row {
             "high_reference": reference(references[1]),
             "low_mark": obligation.low.mark,
             "high_mark": obligation.high.mark,
+            "low_withheld": obligation.low.withheld,
+            "high_withheld": obligation.high.withheld,
             "due_since": obligation.due_since.map(|since| Time(since).to_string()),
             "opening_quantity": is_of_the_opening.then(|| obligation.quantity.to_string()),
             "opening_cash": is_of_the_opening.then(|| obligation.cash.to_string()),

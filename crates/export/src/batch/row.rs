@@ -91,7 +91,7 @@ impl Kept {
         self.keeps(instruction.member) || self.keeps(instruction.counterparty)
     }
 
-    fn keeps(&self, member: PartyId) -> bool {
+    pub(crate) fn keeps(&self, member: PartyId) -> bool {
         self.part.as_ref().is_none_or(|&(kept, _)| kept == member)
     }
 

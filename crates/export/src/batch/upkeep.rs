@@ -45,6 +45,9 @@ impl Upkeep {
                 let frozen = matches!(row.entry.transaction, Transaction::Freeze { .. });
                 self.set(("accounts", "frozen", "boolean"), account.0, frozen);
             }
+            Transaction::RequireConsent(rule) => {
+                self.set(("accounts", "needs_consent", "boolean"), rule.account.0, rule.on);
+            }
             Transaction::CreateAsset { issuer, symbol, decimals } => {
                 self.insert("assets", format!("{id}\t{symbol}\t{decimals}\t{issuer}"));
             }
@@ -78,7 +81,6 @@ impl Upkeep {
             | Transaction::Turn(_)
             | Transaction::Once(_)
             | Transaction::Withhold(_)
-            | Transaction::RequireConsent(_)
             | Transaction::InstructDated(_) => {}
         }
     }

@@ -72,7 +72,7 @@ class Bridge:
     def recall(self, memory: bytes) -> None:
         self._request_slowly("recall", client=_CLIENT, memory=memory.hex())
 
-    async def run(self, name: str, timeout: float | None, **fields: object) -> Answer:
+    async def run(self, name: str, timeout: float | None, /, **fields: object) -> Answer:
         """Cancelling it ends the operation."""
         id_, waiter = next(self._ids), asyncio.get_running_loop().create_future()
         # Threads start this late so that a process can fork with a client that it has not used.

@@ -68,6 +68,18 @@ def read_part(source: Any, hint: Any) -> Any:
     return _codec(hint).read(source)
 
 
+def write_flags(out: bytearray, *flags: bool) -> None:
+    """In one byte, the first as its lowest bit."""
+    out.append(sum(encode(flag, bool)[0] << place for place, flag in enumerate(flags)))
+
+
+def read_flags(source: Any, count: int) -> list[bool]:
+    [byte] = source.take(1)
+    if byte >> count:
+        raise MalformedError("a flag is unknown to this version of the SDK")
+    return [bool(byte >> place & 1) for place in range(count)]
+
+
 class Canonical:
     """A dataclass that users can keep or pass on as its canonical bytes."""
 

@@ -4,8 +4,19 @@ import struct
 from collections.abc import Sequence
 from dataclasses import dataclass
 from itertools import pairwise
+from typing import Any
 
-from ._codec import U64, Bytes32, Bytes64, Canonical, encode
+from ._codec import (
+    U64,
+    Bytes32,
+    Bytes64,
+    Canonical,
+    encode,
+    read_flags,
+    read_part,
+    write_flags,
+    write_part,
+)
 from ._hashing import Path, digest, plain
 from .proofs import CheckpointProof
 from .transactions import CASH
@@ -31,6 +42,8 @@ class Account:
     """All that it owns."""
     held: tuple[Holding, ...]
     """The part of that which is held for pending instructions."""
+    needs_consent: bool = False
+    """Whether a delivery into it, of any asset but 0, needs its member's signature too."""
 
     def balance(self, asset: int) -> int:
         """With what is held."""
@@ -42,6 +55,20 @@ class Account:
     def available(self, asset: int) -> int:
         """What it can spend."""
         return self.balance(asset) - self.on_hold(asset)
+
+    @staticmethod
+    def _write(out: bytearray, account: "Account") -> None:
+        write_part(out, account.member, U64)
+        write_flags(out, account.frozen, account.needs_consent)
+        for holdings in (account.holdings, account.held):
+            write_part(out, holdings, tuple[Holding, ...])
+
+    @staticmethod
+    def _read(source: Any) -> "Account":
+        member = read_part(source, U64)
+        frozen, needs_consent = read_flags(source, 2)
+        holdings, held = (read_part(source, tuple[Holding, ...]) for _ in range(2))
+        return Account(member, frozen, holdings, held, needs_consent)
 
 
 @dataclass(frozen=True)
@@ -106,7 +133,8 @@ def _record(account: Account) -> bytes | None:
     else:
         count, tail = 255, _securities_digest(securities, 0)
     cash = available.get(CASH, 0)
-    return struct.pack("<I?B2xQ48s", account.member, account.frozen, count, cash, tail)
+    flags = account.frozen + 2 * account.needs_consent
+    return struct.pack("<IBB2xQ48s", account.member, flags, count, cash, tail)
 
 
 def _is_sound(holdings: Sequence[Holding]) -> bool:

@@ -9,6 +9,7 @@ from typing import Any, Self, TypeVar
 from .accounts import CertifiedAccount
 from .client import DEFAULT_TIMEOUT, Client
 from .envelope import Entry, Envelope
+from .guards import CertifiedGuard
 from .keys import Signer
 from .lists import Listed
 from .notices import PendingInstruction, PendingSide
@@ -82,6 +83,12 @@ class BlockingClient:
 
     def account(self, account: int, *, timeout: float = DEFAULT_TIMEOUT) -> CertifiedAccount:
         return self._run(self._client.account(account, timeout=timeout))
+
+    def series(self, party: int, name: str, *, timeout: float = DEFAULT_TIMEOUT) -> CertifiedGuard:
+        return self._run(self._client.series(party, name, timeout=timeout))
+
+    def used_id(self, party: int, id_: str, *, timeout: float = DEFAULT_TIMEOUT) -> CertifiedGuard:
+        return self._run(self._client.used_id(party, id_, timeout=timeout))
 
     def blocks(
         self, height: int, index: int = 0, *, timeout: float = DEFAULT_TIMEOUT

@@ -22,7 +22,7 @@ from ._hashing import digest
 from ._signable import check_signable
 from .errors import MalformedError
 from .keys import Signer, checked_signature
-from .transactions import Transaction
+from .transactions import Once, Transaction, Turn
 
 MAX_BYTES = 256 << 10
 MAX_SIGNERS = 128
@@ -41,6 +41,11 @@ class Entry:
     transaction: Transaction
     to_reference: str | None = None
     """Where two members share an entry, as in a trade, the reference of the side of ``to``."""
+
+    @staticmethod
+    def of(given: "Entry | Transaction") -> "Entry":
+        """A bare transaction has no reference, and only a ``Once`` is linked to the next."""
+        return given if isinstance(given, Entry) else Entry("", isinstance(given, Once), given)
 
     def check(self) -> None:
         """Refuses what makes no sense in any state of the ledger."""
@@ -123,8 +128,13 @@ class Envelope(Canonical):
             raise MalformedError("an envelope needs at least one transaction")
         if entries[-1].linked:
             raise MalformedError("the last transaction is linked to nothing")
-        for entry in entries:
+        for position, entry in enumerate(entries):
             entry.check()
+            is_inside = position > 0 and entries[position - 1].linked
+            if isinstance(entry.transaction, Turn) and (position or entry.linked):
+                raise MalformedError("a turn must be the first entry, and linked to nothing")
+            if isinstance(entry.transaction, Once) and (is_inside or not entry.linked):
+                raise MalformedError("a `Once` must be the first entry of a linked group")
         if not _as_given:
             check_signable(bytes(self.content))
 

@@ -2,9 +2,13 @@
 
 import enum
 from dataclasses import dataclass
+from typing import Any
 
-from ._codec import I128, U32, U64, Bytes32, encode
+from ._codec import I128, U32, U64, Bytes32, decode, encode, read_part, write_part
 from ._hashing import digest
+
+# Added to the number of a mark.
+_WITHHELD = 4
 
 
 class Mark(enum.StrEnum):
@@ -22,6 +26,21 @@ class Obligor:
     account: U64
     member: U64
     mark: Mark
+    withheld: bool = False
+    """Whether the member keeps the obligation from settling."""
+
+    @staticmethod
+    def _write(out: bytearray, side: "Obligor") -> None:
+        write_part(out, side.account, U64)
+        write_part(out, side.member, U64)
+        out.append(encode(side.mark, Mark)[0] + _WITHHELD * side.withheld)
+
+    @staticmethod
+    def _read(source: Any) -> "Obligor":
+        account, member = read_part(source, U64), read_part(source, U64)
+        [byte] = source.take(1)
+        mark = decode(Mark, bytes([byte & ~_WITHHELD]))
+        return Obligor(account, member, mark, bool(byte & _WITHHELD))
 
 
 @dataclass(frozen=True)

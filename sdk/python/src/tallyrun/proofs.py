@@ -79,6 +79,15 @@ class Outcome(enum.StrEnum):
     ALREADY_MARKED = enum.auto()
     NO_MANDATE = enum.auto()
     NOT_MARKED = enum.auto()
+    OUT_OF_TURN = enum.auto()
+    REPEATED = enum.auto()
+    ID_IN_USE = enum.auto()
+    WITHHELD = enum.auto()
+    ALREADY_WITHHELD = enum.auto()
+    NOT_WITHHELD = enum.auto()
+    NO_CONSENT = enum.auto()
+    LOWERS_F = enum.auto()
+    NUMERIC_NAME = enum.auto()
 
 
 @dataclass(frozen=True)
@@ -126,7 +135,8 @@ class EnvelopeResult:
     first_index: U32
     outcomes: tuple[Outcome, ...]
     created: tuple[U64, ...]
-    """The id of each account, asset, party or motion that a transaction created, in order."""
+    """The id of each account, asset, party or motion that a transaction created, in order. A
+    ``Turn`` that ran has the height of the turn before it here, or 0."""
     swept: tuple[U64, ...]
     """What each settled sweep moved, in order."""
 

@@ -61,6 +61,30 @@ class SetClock:
     ahead_ms: U64
 
 
+@dataclass(frozen=True)
+class ChangeValidatorsLoweringF:
+    """As ``ChangeValidators``, but f may fall as far as ``least_f``."""
+
+    add: tuple[U16, ...]
+    remove: tuple[U16, ...]
+    least_f: U16
+
+
+@dataclass(frozen=True)
+class ExpelLoweringF:
+    """As ``Expel``, but f may fall as far as ``least_f``."""
+
+    validator: U16
+    least_f: U16
+
+
 Reconfiguration = (
-    AdmitObserver | ChangeValidators | Expel | SetParameters | RaiseProtocol | SetClock
+    AdmitObserver
+    | ChangeValidators
+    | Expel
+    | SetParameters
+    | RaiseProtocol
+    | SetClock
+    | ChangeValidatorsLoweringF
+    | ExpelLoweringF
 )

@@ -3,8 +3,22 @@
 import enum
 import re
 from dataclasses import dataclass, field, replace
+from typing import Any
 
-from ._codec import I128, U8, U16, U32, U64, Bytes32, Sized, encode
+from ._codec import (
+    I128,
+    U8,
+    U16,
+    U32,
+    U64,
+    Bytes32,
+    Sized,
+    encode,
+    read_flags,
+    read_part,
+    write_flags,
+    write_part,
+)
 from ._hashing import digest
 from .errors import MalformedError
 from .obligations import Obligation
@@ -14,6 +28,7 @@ from .reconfiguration import Credentials
 CASH = 0
 """The id of the asset that trades are paid in, unless they name a currency."""
 MAX_LEGS = 1_000
+MAX_NOTE_BYTES = 128 << 10
 
 _TRADE_ID = re.compile("[ -~]{1,52}")
 _DATED_ID = re.compile(".*@[0-9]{13}")
@@ -100,10 +115,11 @@ class Instruction:
         net: bool = False,
         whole: bool = False,
         revision: int = 0,
+        withheld: bool = False,
     ) -> "DatedInstruction":
         """The same side of a trade that settles later. ``Dated`` explains the terms."""
         currency = currency if self.cash else self.asset
-        return DatedInstruction(self, Dated(settle_at, currency, net, whole, revision))
+        return DatedInstruction(self, Dated(settle_at, currency, net, whole, revision, withheld))
 
 
 @dataclass(frozen=True)
@@ -120,6 +136,22 @@ class Dated:
     """Whether it refuses to settle in parts. A net never does."""
     revision: U8
     """A higher one replaces the member's pending side of the same trade."""
+    withheld: bool = False
+    """Whether the obligation begins with this side withheld. A netted trade's cannot."""
+
+    @staticmethod
+    def _write(out: bytearray, dated: "Dated") -> None:
+        write_part(out, dated.settle_at, U64)
+        write_part(out, dated.currency, U64)
+        write_part(out, dated.net, bool)
+        write_flags(out, dated.whole, dated.withheld)
+        write_part(out, dated.revision, U8)
+
+    @staticmethod
+    def _read(source: Any) -> "Dated":
+        settle_at, currency, net = (read_part(source, hint) for hint in (U64, U64, bool))
+        whole, withheld = read_flags(source, 2)
+        return Dated(settle_at, currency, net, whole, read_part(source, U8), withheld)
 
 
 @dataclass(frozen=True)
@@ -207,6 +239,51 @@ class Appoint(Sized):
     settles: bool = False
     currency: U64 = CASH
     """Under a mandate with a daily limit the venue books only against this."""
+
+
+@dataclass(frozen=True)
+class Turn(Sized):
+    """Makes its envelope the next of a series. It is the first entry, and is not linked.
+
+    If it fails, nothing of the envelope runs. An ``Outbox`` sends turns by itself.
+    """
+
+    party: U64
+    name: str
+    after: Bytes32 = bytes(32)
+    """The head that the series must have."""
+    note: bytes = b""
+    """The ledger only carries it, and everybody can read it."""
+
+
+@dataclass(frozen=True)
+class Once(Sized):
+    """Lets the linked group that it heads run only if the party has not used the id.
+
+    A repeat gets ``repeated``, and ``Client.used_id`` then has the first outcome.
+    """
+
+    party: U64
+    id: str
+    until: U64
+    """The last block time at which the group can run. Store it with the id."""
+
+
+@dataclass(frozen=True)
+class Withhold(Sized):
+    """Keeps an obligation from settling, or with ``on=False`` releases the member's side."""
+
+    member: U64
+    obligation: Bytes32
+    on: bool = True
+
+
+@dataclass(frozen=True)
+class RequireConsent(Sized):
+    """Makes an account refuse the deliveries that its member has not signed, but of asset 0."""
+
+    account: U64
+    on: bool = True
 
 
 @dataclass(frozen=True)
@@ -336,6 +413,10 @@ Transaction = (
     | Waive
     | Appoint
     | DatedInstruction
+    | Turn
+    | Once
+    | Withhold
+    | RequireConsent
 )
 
 
@@ -366,6 +447,12 @@ def check(transaction: Transaction) -> None:
             raise MalformedError("an instruction's counterparty must be another member")
         case Instruction(trade=id_) | Cancellation(trade=id_) if not _TRADE_ID.fullmatch(id_):
             raise MalformedError("a trade id is 1 to 52 printable ASCII characters")
+        case Turn(name=name) if not re.fullmatch("[ -~]{1,80}", name):
+            raise MalformedError("a series' name is 1 to 80 printable ASCII characters")
+        case Turn(note=note) if len(note) > MAX_NOTE_BYTES:
+            raise MalformedError(f"a turn's note may have at most {MAX_NOTE_BYTES} bytes")
+        case Once(id=id_) if not re.fullmatch("[ -~]{1,35}", id_):
+            raise MalformedError("an id is 1 to 35 printable ASCII characters")
         case CreateAsset(decimals=decimals) if decimals > 18:
             raise MalformedError("an asset may have at most 18 decimals")
         case CreateAsset(symbol=symbol) if not re.fullmatch(r"[A-Z0-9.-]{1,12}", symbol):
@@ -383,3 +470,5 @@ def _check_dated(instruction: Instruction, dated: Dated) -> None:
         raise MalformedError("a dated instruction needs a trade id that ends in `@` and 13 digits")
     if dated.net and dated.whole:
         raise MalformedError("a trade that is netted cannot refuse to settle in parts")
+    if dated.net and dated.withheld:
+        raise MalformedError("a trade that is netted cannot be withheld by itself")

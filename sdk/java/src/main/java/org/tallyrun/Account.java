@@ -10,6 +10,7 @@ import java.util.Optional;
 /**
  * An account as a quorum has certified it.
  *
+ * @param needsConsent whether a delivery into it, of any asset but 0, needs its member's signature
  * @param holdings all that it has, without the assets of which it has none
  * @param held the part of that which pending instructions have set aside
  * @param height of the block after which this was true
@@ -19,6 +20,7 @@ public record Account(
     AccountId id,
     PartyId member,
     boolean frozen,
+    boolean needsConsent,
     Map<AssetId, Amount> holdings,
     Map<AssetId, Amount> held,
     long height,
@@ -52,6 +54,7 @@ public record Account(
             Json.read(json.get("id"), AccountId.class),
             Json.read(account.get("member"), PartyId.class),
             account.get("frozen").asBoolean(),
+            account.path("needs_consent").asBoolean(),
             byAsset(account.path("holdings")),
             byAsset(account.path("held")),
             json.get("height").asLong(),

@@ -111,6 +111,21 @@ public final class Client implements AutoCloseable {
     return ask("account", timeout, Account::read, "id", account);
   }
 
+  /** Reads how far a party's series has got, as fresh as an account. */
+  public CompletableFuture<Series> series(PartyId party, String name) {
+    return ask(
+        "series", timeout, json -> Json.read(json, Series.class), "party", party, "name", name);
+  }
+
+  /**
+   * Reads what became of the group that used the id of a {@link Transaction.Once}.
+   *
+   * @return empty if the ledger is proven to have no such id. After its date it may be forgotten.
+   */
+  public CompletableFuture<Optional<UsedId>> usedId(PartyId party, String id) {
+    return ask("used_id", timeout, UsedId::read, "party", party, "id", id);
+  }
+
   /**
    * Waits for the end of an instruction that the ledger has kept, also if that was long ago. To
    * watch many, follow the member's {@link #notices}.

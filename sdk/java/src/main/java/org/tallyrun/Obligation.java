@@ -28,8 +28,12 @@ public record Obligation(
     String trade,
     Instant dueSince) {
 
-  /** One of the two sides. */
-  public record Obligor(AccountId account, PartyId member, Mark mark) {}
+  /**
+   * One of the two sides.
+   *
+   * @param withheld whether the member keeps the obligation from settling
+   */
+  public record Obligor(AccountId account, PartyId member, Mark mark, boolean withheld) {}
 
   /** An obligation ends when both of its sides have one. */
   public enum Mark {

@@ -80,7 +80,23 @@ public enum Outcome {
   /** The venue has no mandate of the member's. */
   NO_MANDATE,
   /** A waiver was to be the last, but the other side has no mark. */
-  NOT_MARKED;
+  NOT_MARKED,
+  /** The series has another head than the turn names, so nothing of the envelope ran. */
+  OUT_OF_TURN,
+  /** These very entries have used the id before. {@link Client#usedId} has their outcome. */
+  REPEATED,
+  /** The party has used the id for other entries, or with another date. */
+  ID_IN_USE,
+  /** A member withholds the obligation. */
+  WITHHELD,
+  ALREADY_WITHHELD,
+  NOT_WITHHELD,
+  /** The receiving account takes only the deliveries that its member signs. */
+  NO_CONSENT,
+  /** Fewer validators could fail in the next epoch than the decision accepts. */
+  LOWERS_F,
+  /** A new party's name has only digits. */
+  NUMERIC_NAME;
 
   /** A transaction that failed has changed nothing. */
   public boolean isFailure() {

@@ -33,6 +33,10 @@ public sealed interface Transaction
         Transaction.Settle,
         Transaction.Waive,
         Transaction.Appoint,
+        Transaction.Turn,
+        Transaction.Once,
+        Transaction.Withhold,
+        Transaction.RequireConsent,
         Transaction.Other {
 
   /** An entry of this transaction with the sender's reference, of up to 35 characters. */
@@ -126,6 +130,34 @@ public sealed interface Transaction
    */
   record Appoint(PartyId member, PartyId venue, boolean books, boolean settles, AssetId currency)
       implements Transaction {}
+
+  /**
+   * Makes its envelope the next of a series. It is the first entry, and is not linked. If it fails,
+   * nothing of the envelope runs.
+   *
+   * @param after the {@link Series#head} that the series must have
+   * @param note bytes in hexadecimal, which the ledger only carries and everybody can read
+   */
+  record Turn(PartyId party, String name, String after, String note) implements Transaction {}
+
+  /**
+   * Lets the linked group that it heads run only if the party has not used the id. A repeat gets
+   * {@link Outcome#REPEATED}, and {@link Client#usedId} then has the first outcome.
+   *
+   * @param until the last block time at which the group can run. Store it with the id.
+   */
+  record Once(PartyId party, String id, Instant until) implements Transaction {
+    /** The entry that guards the one after it. */
+    public Entry entry() {
+      return new Entry(this, "", null, true);
+    }
+  }
+
+  /** Keeps an obligation from settling, or releases the member's side of it. */
+  record Withhold(PartyId member, ObligationId obligation, boolean on) implements Transaction {}
+
+  /** Makes an account refuse the deliveries that its member has not signed, but of asset 0. */
+  record RequireConsent(AccountId account, boolean on) implements Transaction {}
 
   /**
    * A transaction of the governors or of a validator, for which there is no class.
