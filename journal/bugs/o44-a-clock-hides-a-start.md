@@ -1,6 +1,6 @@
 # O44: the check from outside blames a starting validator whose clock is wrong
 
-State: open
+State: fixed
 
 **Who found it.** The check itself, in `clocks_put_right` with the seed 528401010.
 
@@ -8,6 +8,6 @@ State: open
 
 **Cause,** by reading. `wire.md` allows that answer for an envelope that was taken before a restart. The check knows a start by health's reason, and health names a wrong clock first.
 
-**Why it is open.** To excuse it would ease a rule of safety, and no such change has been written and checked. The check must see the start by something else, such as the same validator's `catching_up`.
+**Fix.** While health names the clock, a restarted validator counts as starting until it has shown any height. The check asks it for an account every 40 ms after a start, so that ends sooner than the poll of health would. Only `unknown` to a submission is excused, and no read or refusal.
 
-**Test.** None. The check reports it as a violation.
+**Test.** A planted fault: that answer, from a validator with a wrong clock that has shown a height, is still a violation.
