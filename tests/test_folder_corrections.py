@@ -162,18 +162,20 @@ def test_a_link_through_a_refused_link_with_a_position_makes_no_second_trade(pai
     assert pending(seller) == ["A"]
 
 
+@pytest.mark.parametrize("common_ids", [("", ""), ("X", "Y")], ids=["unnamed", "named"])
 @pytest.mark.parametrize("has_request", [False, True])
-def test_a_side_that_was_cancelled_by_hand_can_be_corrected(desk, pair, has_request):
+def test_a_side_that_was_cancelled_by_hand_can_be_corrected(desk, pair, has_request, common_ids):
     seller, buyer = pair
-    sell(*pair, "A")
+    sell(*pair, "A", common_id=common_ids[0])
     seller.send()
     [side] = eventually(lambda: desk.client.pending_sides(seller.member))
     members = f"--member {seller.member} --counterparty {buyer.member}"
     desk.run(f"cancel {members} {side.instruction.trade}")
     if has_request:
         seller.cancel("A", "DELI")
-    sell(*pair, "B", 11, link="A")
+    sell(*pair, "B", 11, link="A", common_id=common_ids[1])
     assert seller.send(status=3 * has_request)["B"] == "pending"
+    eventually(lambda: pending(seller) == ["B"])
 
 
 def test_again_takes_any_later_instruction_for_a_correction_until_it_is_told_otherwise(pair):
