@@ -22,4 +22,16 @@ To refuse both is to refuse every file that the manual has ever shown.
 | Refuse a file that is open for writing, or has just changed | A copy that has broken off is closed, and may be old |
 | Refuse a length that is a multiple of 4,096 | It refuses one whole file in 4,096, and misses a writer that flushes each row |
 
+**A second reader's verdict: it is a limit, for a file without a count.** That reader wrote neither the argument nor the fix, and tried these ways round it.
+
+| Attempt | Why it fails |
+|---|---|
+| Let the ledger know | The ledger learns of the file only from the command, which has read the same bytes for W and for C |
+| Ask the file system: size, times, an open writer | A whole file that was copied, and a cut one that was copied, differ in none of them |
+| Compare with the sender's earlier files | It guesses from the usual length, so it refuses a true short day and takes a late cut |
+| Wait until the file has stopped growing | A copy that has broken off has stopped |
+
+The argument proves that no rule can tell W from C. It does not prove that both must be taken: that is a choice for the sake of existing programs, and a network that demands a count has no such bug.
+A count helps only if the file's writer states it. It must come first, since a last row would be cut off too, and the file would pass for one without a count.
+
 **Test.** [`u5_cut_between_rows.py`](../../tests/known-bugs/u5_cut_between_rows.py), which is expected to fail.

@@ -16,4 +16,17 @@ State: open
 
 No fix is possible within a budget: to deny any id of any age, a validator must keep something for each that has committed. Without `history.retention_mib`, which is the default, it does.
 
+**A second reader's verdict: it is a limit, of what validators can say about a plain envelope.** That reader wrote neither the argument nor the fix.
+The argument holds as a count. A validator that denies every id which never committed, and none that did, can tell any two sets of committed ids apart, so its state grows with each id. These attempts do not get round that.
+
+| Attempt | Why it fails |
+|---|---|
+| Sign the statements when the envelope expires, and keep those | Validators may never have seen the envelope, and anybody can make them keep any number |
+| Keep a root over each block's sorted ids | It is small, but a proof of absence needs the neighbouring ids, which are what was pruned |
+| Keep the time of each payer's last committed envelope | It proves an expiry only for a payer that has sent nothing since |
+| Keep one hash for each payer, over the ids that it has paid for | It fits any budget, but helps only a sender that knows all its other envelopes, in order. That is a series, which `turn` offers |
+
+"Cannot be proven" is too wide in one respect. Validators keep the checkpoints of what they prune, so whoever kept all blocks of the envelope's window can show that it is in none. No command does that today.
+A sender that must not depend on history uses `turn`, or `once` for up to 31 days.
+
 **Test.** `an_expiry_is_stated_however_much_has_been_pruned_since`, which is expected to fail.
