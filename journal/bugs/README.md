@@ -631,7 +631,8 @@ The letters of these ids name the part that was being tested.
 | [RE26](re26-lead-that-is-cut-off-after-a-power-cut.md) | After a power cut, a call whose lead is cut off can take just over 5 s | **open** |
 | [O42](o42-timed-call-of-a-stopped-member.md) | The check from outside timed calls that a quota rightly refused | fixed |
 | [O43](o43-a-plant-without-a-request.md) | One of the check's planted faults could change nothing | fixed |
-| [O44](o44-a-clock-hides-a-start.md) | The check from outside blames a starting validator whose clock is wrong | **open** |
-| [O45](o45-the-check-sends-nothing.md) | Among 100 validators, the check from outside sent nothing for 5 s and blamed the network | **open** |
 | [W1](w1-dividend-to-the-wrong-side.md) | A dividend went to the wrong side of a trade | fixed |
 | [W5](w5-balances-of-a-time-not-reached.md) | `balances_at` answered for a time that the export had not reached | fixed |
+| [O44](o44-a-clock-hides-a-start.md) | The check from outside blames a starting validator whose clock is wrong | fixed |
+| [O45](o45-the-check-sends-nothing.md) | Among 100 validators, the check from outside sent nothing for 5 s and blamed the network | fixed |
+| [O46](o46-a-new-client-meets-a-fault.md) | The check from outside timed clients that could not yet confirm the epoch | fixed |

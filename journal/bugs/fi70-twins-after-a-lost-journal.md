@@ -10,4 +10,4 @@ State: fixed
 
 **Fix.** [The rule for lost journals](../folder-rule.md#lost-and-old-journals). Foreign sides count among the twins, so the refusal names the one that the counterparty has given up. That one is then cancelled by hand.
 
-**Test.** `test_identical_trades_are_not_cancelled_crosswise` in `tests/test_lost_journals.py`. It fails without the fix.
+**Test.** `test_identical_trades_are_not_cancelled_crosswise` in `tests/test_lost_journals.py`. It fails without the fix. `tests/test_folder_deliveries.py` follows the advice to its end, and counts the shares that are delivered.

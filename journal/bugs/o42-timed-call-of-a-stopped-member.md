@@ -8,7 +8,6 @@ State: fixed
 
 **Cause.** The payers of timed calls were drawn from all members, among them the six whose quotas and suspensions that schedule keeps changing.
 
-**Fix.** In those schedules they are drawn from the others. The number of timed calls is the same.
-A second reader agreed, and noted that those six are now not timed there even while they are in good standing.
+**Fix.** A late call is excused only if the serial ledger has its payer suspended, or out of work, at a height within its first 5 s. At first those six were not timed at all, which excused too much.
 
-**Test.** That schedule, which was then clean with the seed 40054610. The draws have changed, so the old seed does not repeat the case.
+**Test.** That schedule, and a planted fault in `suspensions` that leaves the six without results.
