@@ -27,6 +27,7 @@ class Debt:
         s.settle_at = settle_at
         s.owed = collections.Counter()  # what each account is still to gain, of each asset
         s.consents = set()
+        s.withheld = set()
         s.due = None  # the block in which it fell due
         s.ended = False
 
@@ -80,7 +81,11 @@ class Audit:
                     s.owe(net_id(*row[:3], row[4], row[6]), *row)
                 if kind % LINKED == WAIVE and outcome in (CODE["pending"], CODE["settled"]) and row[0] in e["parties"] and row[1] in s.debts:
                     marks.append((index, *row[:3]))
+                if kind % LINKED == WITHHOLD and outcome == CODE["settled"] and row[1] in s.debts:
+                    s.debts[row[1]].withheld.add(row[0]) if row[2] else s.debts[row[1]].withheld.discard(row[0])
                 if kind % LINKED == SETTLE and outcome == CODE["settled"]:
+                    for obligation in [obligation for obligation, _ in row[0] if obligation in s.debts and s.debts[obligation].withheld]:
+                        s.object("an obligation settled while it was withheld", obligation)
                     legs.update(obligation for obligation, _ in row[0])
                     counted = sum(s.counts(obligation) for obligation, _ in row[0])
                     s.seen["sets"] += counted > 1

@@ -66,6 +66,8 @@ class Desk:
     async def trade(s):
         net = s.net
         moves = {s.book: 6, s.ring: .4, s.huge: .1, s.side: 7, s.both_sides: 2, s.settle: 5, s.waive: 4, s.close_out: 1, s.appoint: 1}
+        if net.o.withholding:
+            moves[s.withhold] = 4
         s.send(*s.appoint_the_rival())
         try:
             for tick in itertools.count():
@@ -132,7 +134,7 @@ class Desk:
         return s.pick.choice([[VENUES[0]], [VENUES[0]], [VENUES[1]], VENUES, members, members, [members[0], s.pick.choice(VENUES)], [s.pick.choice(members)]])
 
     def obligation(s):
-        return s.recent(list(s.known.values())) if s.known else dict(id="00" * 32, accounts=POOL[:2], members=[0, 1], marks=[NONE, NONE], quantity=1, cash=1)
+        return s.recent(list(s.known.values())) if s.known else dict(id="00" * 32, accounts=POOL[:2], members=[0, 1], marks=[NONE, NONE], withheld=[0, 0], quantity=1, cash=1)
 
     # ---- Moves ----
 
@@ -203,16 +205,16 @@ class Desk:
         return f"D{next(s.names)}@{int((time.time() + seconds) * 1000):013}"
 
     def opposite(s, first, account):
-        return first._replace(member=first.counterparty, side=1 - first.side, account=account, counterparty=first.member, reference=f"other {first.trade[:6]}", whole=0)
+        return first._replace(member=first.counterparty, side=1 - first.side, account=account, counterparty=first.member, reference=f"other {first.trade[:6]}", flags=0)
 
     def deal(s):
         seller, buyer = (1000 * s.pick.randrange(2) + 300 + member for member in s.pick.sample(range(s.pick.choice([3, 6])), 2))
         asset, quantity, currency, cash = s.terms(seller)
         if s.pick.random() < .1:
             currency, cash = asset, 0
-        net, whole = s.pick.choice([(0, 0), (0, 0), (0, 1), (1, 0)])
+        net, flags = s.pick.choice([(0, 0), (0, 0), (0, 1), (1, 0), *[(0, 2), (0, 3)] * s.net.o.withholding])
         until = int((time.time() + s.pick.uniform(1, 8)) * 1000) if s.pick.random() < .97 else 2**64 - 1000
-        first = Dated(seller % 100, 0, seller, buyer % 100, asset, quantity, cash, s.name(s.pick.uniform(1, 6)), until, 0, s.pick.choice(["", "~" * 35]), s.date(), currency, net, whole, 1)
+        first = Dated(seller % 100, 0, seller, buyer % 100, asset, quantity, cash, s.name(s.pick.uniform(1, 6)), until, 0, s.pick.choice(["", "~" * 35]), s.date(), currency, net, flags, 1)
         s.sides.append(s.pick.sample([first, s.opposite(first, buyer)], 2))
         return s.sides[-1]
 
@@ -229,7 +231,7 @@ class Desk:
         if how < .14 and it.asset:
             return [(INSTRUCT, *it[:11])], [it.member]
         if how < .4:
-            wrong = [dict(side=1 - it.side), dict(quantity=it.quantity + 1), dict(settle_at=it.settle_at + 1), dict(net=1 - it.net, whole=0), dict(account=s.pick.choice(POOL))]
+            wrong = [dict(side=1 - it.side), dict(quantity=it.quantity + 1), dict(settle_at=it.settle_at + 1), dict(net=1 - it.net, flags=0), dict(account=s.pick.choice(POOL))]
             it = it._replace(**s.pick.choice(wrong + [dict(currency=307), dict(currency=307), dict(cash=it.cash + 1), dict(asset=308)] * bool(it.cash)))
         return [(DATED, *it._replace(revision=s.pick.choice([0, 1, 1, 2, 255]), valid_until=it.valid_until + s.pick.choice([-1, 0, 0, 0, 500])))], [it.member]
 
@@ -254,6 +256,14 @@ class Desk:
         rows = [s.mark(it, member, s.pick.choice([NONE, NONE, WAIVED, WAIVED, STOPPED]), int(s.pick.random() < .3)) for member in members]
         recovery = [f"recovery {members[0]}"] * ("suspensions" in s.net.o.governed and s.pick.random() < .5)
         return rows, recovery + (members if s.pick.random() < .9 else [VENUES[0]])
+
+    def withhold(s):
+        """Alone, or in a race with a settlement or with the other member's waiver."""
+        withheld = [it for it in s.known.values() if any(it["withheld"])]
+        it = s.pick.choice(withheld) if withheld and s.pick.random() < .5 else s.obligation()
+        member, other = s.pick.sample(it["members"], 2)
+        rows = [(WITHHOLD, member, it["id"], int(s.pick.random() < .5)), *s.pick.choice([[], [(SETTLE, [[it["id"], 0]])], [s.mark(it, other, WAIVED)]])]
+        return s.pick.sample(rows, len(rows)), [member, other][s.pick.random() < .05:]
 
     def close_out(s):
         """A compensation with both waivers, while one of the two also tries to settle."""

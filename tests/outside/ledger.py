@@ -1,11 +1,12 @@
 """The serial ledger, from docs/ledger.md alone."""
 import collections
 
+from guards import Guards, groups_of
 from obligations import Obligations
 from wire import *
 
 WORK = {0: 16, 1: 16, 2: 16, INSTRUCT: 40, CANCEL: 48, OPEN: 32, FREEZE: 32, UNFREEZE: 32, GRANT: 32, REVOKE: 32, ROTATE: 224, RECOVERY: 224, PROPOSE: 1024}  # as a quota counts it
-WORK |= {BOOK: 64, SETTLE: 256, WAIVE: 256, APPOINT: 32, DATED: 56}
+WORK |= {BOOK: 64, SETTLE: 256, WAIVE: 256, APPOINT: 32, DATED: 56, TURN: 128, ONCE: 128, WITHHOLD: 256, CONSENT: 32}
 
 def work_of(row, signers):
     kind = row[0] % LINKED
@@ -22,6 +23,8 @@ class Ledger:
         s.kept, s.log, s.endings, s.time, s.work, s.remedies, s.quotas = {}, [], [], 0, collections.Counter(), 0, {}
         s.rotated = collections.Counter()
         s.obligations = Obligations(s)
+        s.guards = Guards(s)
+        s.protocol = 3  # every network of the check begins with it
         s.owned = collections.Counter(a % 100 for a in range(accounts)); s.holdings = s.owned + collections.Counter({member: 999 for member in range(16)})
     def put(s, table, key, value): s.log.append((table, key, table.get(key))); table.pop(key, None) if value is None else table.__setitem__(key, value)
     def owns(s, a, asset): return s.state.get((a, asset), (10**9 if asset else 10**15) if a < 16 else {0: 10**8, 1 + a % 1000: 1000}.get(asset, 0))
@@ -48,8 +51,10 @@ class Ledger:
     def read(s, a):
         assets = range(1001) if a < 16 else sorted(s.assets[a] | {0, 1 + a % 1000})
         return [(it, s.owns(a, it)) for it in assets if s.owns(a, it)], [(it, s.held(a, it)) for it in assets if s.held(a, it)], s.frozen(a)
+    def needs_consent(s, account): return bool(s.state.get((account, "consent")))
+    def accounts_of(s, member): return s.owned[member] + s.state.get((member, "opened"), 0) + s.guards.accounts[member]
     def party(s, member):
-        used = (s.owned[member] + s.state.get((member, "opened"), 0), s.holdings[member], 0, s.counted()[member], s.work[member])
+        used = (s.accounts_of(member), s.holdings[member], 0, s.counted()[member], s.work[member])
         return dict(suspended=s.suspended(member), quotas=s.quotas.get(member, s.usual), used=dict(zip(QUOTAS, used)), notices=s.numbers[member], mandates=[list(it) for venue in VENUES if (it := s.mandate(member, venue))])
     def hold(s, instruction, sign):
         _, side, account, _, asset, quantity, cash, _, _, hold, *_ = instruction; asset, amount = (0, cash) if side else (asset, quantity)
@@ -62,7 +67,7 @@ class Ledger:
         if earns_removals: s.put(s.waiting, index, True)
     def remembered_until(s, instruction): return instruction[8] if (date := date_of(instruction[7])) is None else date
     def counted(s):
-        count = collections.Counter((key[0], pending) for key, (_, _, pending) in s.kept.items())
+        count = collections.Counter((key[0], pending) for key, (_, _, pending) in s.kept.items()); count.update((party, False) for party, _ in s.guards.ids)
         return collections.Counter({member: count[member, True] + (2 * count[member, False] + 4) // 5 for member, _ in count}) + s.obligations.sponsored()
     def remove_overdue(s, most):
         overdue = sorted((not pending, time, arrival, key) for key, (it, arrival, pending) in s.kept.items() if (time := it[8] if pending else s.remembered_until(it)) < s.time)
@@ -74,10 +79,10 @@ class Ledger:
             s.work = collections.Counter({party: max(0, it - days * s.quota(party, "work_per_day")) for party, it in s.work.items()})
             s.state.update({(member, "mandate", venue): (*it[:3], 0, 0) for member in range(100) for venue in VENUES if (it := s.mandate(member, venue))})
         s.h, s.time, s.endings, s.before, s.senders, s.decided, s.waiting = h, time, [], {}, {}, {}, {}
-        s.remove_overdue(16_384); s.instructions = s.counted()
+        s.remove_overdue(16_384); s.guards.forget(16_384); s.instructions = s.counted(); s.guards.begin()
     def finish(s):
         """Brings the counts up to date, and gives the block's notices."""
-        s.remove_overdue(2 * len(s.waiting)); found = []
+        s.remove_overdue(2 * len(s.waiting)); s.guards.finish(); found = []
         events = s.obligations.finish()
         for (a, asset), before in s.before.items():
             if asset and not before and s.free(a, asset): s.holdings[s.senders.get((a, asset), a % 100)] += 1
@@ -130,18 +135,19 @@ class Ledger:
         else: s.put(s.state, (party, "suspended"), decision == 2)
     def upkeep(s, kind, rest, signers, index):
         """What a member does alone."""
-        wire = Wire(bytes.fromhex(rest[0]), None) if kind > PROPOSE else None; member = wire.int() if wire else rest[0] % 100
+        wire = Wire(bytes.fromhex(rest[0]), None) if PROPOSE < kind < BOOK else None; member = wire.int() if wire else rest[0] % 100
         if member not in signers: return "unauthorized"
-        if s.suspended(member) and not (kind in (CANCEL, FREEZE, REVOKE) and f"recovery {member}" in signers): return "suspended"
+        if s.suspended(member) and not ((kind in (CANCEL, FREEZE, REVOKE) or kind == CONSENT and rest[1]) and f"recovery {member}" in signers): return "suspended"
         if kind == CANCEL and not s.kept.get(tuple(rest), [0] * 3)[2]: return "unknown_instruction"
         if kind == CANCEL: s.end(tuple(rest), 1, index)
+        if kind == CONSENT: s.put(s.state, (rest[0], "consent"), rest[1])
         if kind in (FREEZE, UNFREEZE): s.put(s.state, (rest[0], "frozen"), kind == FREEZE)
         if kind in (GRANT, REVOKE) and not s.mandate(member, venue := wire.int()): s.obligations.end_appointment(member, venue)
         if kind == GRANT: s.put(s.state, (member, "mandate", venue), (wire.option(), wire.option(), wire.option(), *(s.mandate(member, venue) or [0] * 5)[3:]))
         if kind == REVOKE: s.put(s.state, (member, "mandate", venue), ())
         if kind == OPEN:
             opened = s.state.get((member, "opened"), 0)
-            if s.owned[member] + opened >= s.newest(member, "accounts"): return "accounts_quota"
+            if s.accounts_of(member) >= s.newest(member, "accounts"): return "accounts_quota"
             s.put(s.state, (member, "opened"), opened + 1)
         s.remedies += s.suspended(member)
         return "settled"
@@ -159,6 +165,8 @@ class Ledger:
         if kind == ROTATE: return s.rotate(Wire(bytes.fromhex(rest[0]), None).int(), rest[1], signers)
         if kind == INSTRUCT: return s.instruct(tuple(rest), signers, index)
         if kind == PROPOSE: return s.decide(Wire(bytes.fromhex(rest[0]), None)) or "settled" if "governor" in signers else "unauthorized"
+        if kind in (TURN, ONCE): return "settled"
+        if kind == CONSENT: return s.upkeep(kind, rest, signers, index)
         if kind >= BOOK: return s.obligations.apply(kind, rest, signers, index)
         if kind > INSTRUCT: return s.upkeep(kind, rest, signers, index)
         a, b, asset, quantity, cash = rest; needed = [a % 100, b % 100][:1 + (kind == 1)]
@@ -166,6 +174,7 @@ class Ledger:
         if asset > 1000: return "unknown_asset"
         if not all(it in signers or kind == 1 and 100 in signers and s.mandate(it, 100) for it in needed): return "unauthorized"
         if s.suspended(*needed): return "suspended"
+        if kind != 1 and asset and s.needs_consent(b) and (b % 100 not in signers or s.suspended(b % 100)): return "suspended" if b % 100 in signers else "no_consent"
         if s.frozen(a, b): return "frozen"
         for member, as_cash, amount in zip(needed, (False, True), (quantity, cash)):  # the seller's units, and the buyer's cash
             if member not in signers and not s.charge(member, 100, as_cash, amount): return "mandate_exceeded"
@@ -176,13 +185,16 @@ class Ledger:
         s.work[signers[0]] += 32 + max(size + 16 * sum(row[0] % LINKED in (INSTRUCT, DATED) for row in rows), 96 * len(signers) + sum(work_of(row, len(signers)) for row in rows))
         return s.work[signers[0]] <= s.quota(signers[0], "work_per_day")
     def envelope(s, rows, signers, first):
-        outcomes, s.swept, at = [], [], 0
-        while at < len(rows):
-            size = next(k for k in range(1, len(rows) - at + 1) if rows[at + k - 1][0] < LINKED); s.log, marks, group = [], (len(s.endings), len(s.swept)), []
+        outcomes, s.swept = [], []
+        if rows and rows[0][0] == TURN and (refusal := s.guards.turn(rows[0], signers)): return CODE[refusal] * len(rows), []
+        for at, end in groups_of(rows):
+            size, has_id = end - at, rows[at][0] == ONCE + LINKED; s.log, marks, group = [], (len(s.endings), len(s.swept)), []
+            if has_id and (refusal := s.guards.once(rows[at:end], signers)): outcomes += [refusal] * size; continue
             for k, row in enumerate(rows[at:at + size]):
                 group.append(s.apply(row[0] % LINKED, row[1:], signers, first + at + k))
                 if group[-1] not in ("settled", "pending", "matched"):
                     for table, key, value in reversed(s.log): table.pop(key, None) if value is None else table.__setitem__(key, value)
                     del s.endings[marks[0]:], s.swept[marks[1]:]; group = ["linked_failure"] * k + group[-1:] + ["linked_failure"] * (size - k - 1); break
-            outcomes += group; at += size
+            if has_id: s.guards.keep(rows[at:end], group, first + at)
+            outcomes += group
         return "".join(CODE[it] for it in outcomes), s.swept

@@ -86,11 +86,11 @@ class Obligations:
         getters = [buyer] * bool(asset) + [seller] * bool(currency and cash)
         return any(s.ledger.holdings[it % 100] >= s.ledger.quota(it % 100, "holdings") for it in getters)
 
-    def add(s, index, id, seller, buyer, quantity, cash, sponsors, references, **terms):
-        """`sponsors` and `references` are the seller's and then the buyer's."""
+    def add(s, index, id, seller, buyer, quantity, cash, sponsors, references, withheld=(0, 0), **terms):
+        """`sponsors`, `references` and `withheld` are the seller's and then the buyer's."""
         sign = 1 if seller < buyer else -1
         accounts = [seller, buyer][::sign]
-        trade = dict(terms, id=id, accounts=accounts, members=[it % 100 for it in accounts], marks=[NONE, NONE], quantity=sign * quantity, cash=sign * cash, trades=1, due_since=None)
+        trade = dict(terms, id=id, accounts=accounts, members=[it % 100 for it in accounts], marks=[NONE, NONE], withheld=list(withheld)[::sign], quantity=sign * quantity, cash=sign * cash, trades=1, due_since=None)
         hidden = dict(place=[max(terms["settle_at"], s.ledger.time), s.ledger.h, index], sponsors=sponsors, references=references[::sign])
         s.ledger.put(s.changes, index, (s.record_trade, trade, hidden))
 
@@ -165,7 +165,7 @@ class Obligations:
         ledger.endings.append([list(second), [0, index, first.account, netted]])
         ledger.put(ledger.kept, mine, (tuple(second), (ledger.h, index), False))
         s.add(index, id, seller.account, buyer.account, first.quantity, first.cash, [seller.member, buyer.member], ["", ""] if netted else [seller.reference, buyer.reference],
-              asset=first.asset, currency=first.currency, settle_at=first.settle_at, whole=first.whole | second.whole, trade=None if netted else first.trade)
+              asset=first.asset, currency=first.currency, settle_at=first.settle_at, whole=(first.flags | second.flags) & 1, withheld=(seller.flags >> 1, buyer.flags >> 1), trade=None if netted else first.trade)
         return "matched"
 
     # ---- Settling and waiving ----
@@ -182,6 +182,7 @@ class Obligations:
         if it["due_since"] is None: return "not_due"
         if amounts_of(it, part) is None: return "bad_part"
         if ledger.frozen(*it["accounts"]) or s.stopped(id): return "frozen"
+        if any(it["withheld"]): return "withheld"
 
     def take(s, sides):
         if any(it in s.taken for it in sides):
@@ -230,11 +231,24 @@ class Obligations:
         if before == STOPPED and member in s.hidden[id]["sponsors"] and ledger.full(member): return "instructions_quota"
         if not s.take([(id, side) for side in ((0, 1) if mark == NONE else sides)]): return "obligation_taken"
         ledger.put(s.changes, index, (s.record_mark, id, sides, mark))
-        marked = all(it["marks"][side] or (id, side) in s.taken for side in (0, 1))  # only a new mark takes a single side
+        newly = [side for record, *what in s.changes.values() if record == s.record_mark and what[0] == id for side in what[1]]
+        marked = all(it["marks"][side] or side in newly for side in (0, 1))
         return "settled" if mark == NONE or marked and not open_net else "pending"
 
+    def withhold(s, row, signers, index):
+        member, id, on = row
+        if id not in s.live: return "unknown_obligation"
+        it = s.live[id]
+        sides = [side for side in (0, 1) if it["members"][side] == member]
+        if not sides or member not in signers: return "unauthorized"
+        if s.ledger.suspended(member) and f"recovery {member}" not in signers: return "suspended"
+        if it["withheld"][sides[0]] == on: return "already_withheld" if on else "not_withheld"
+        if not s.take([(id, side) for side in sides]): return "obligation_taken"
+        s.ledger.put(s.changes, index, (s.record_flag, id, sides, on))
+        return "settled"
+
     def apply(s, kind, row, signers, index):
-        return {BOOK: s.book, SETTLE: s.settle, WAIVE: s.waive, APPOINT: s.appoint, DATED: s.instruct}[kind](row, signers, index)
+        return {BOOK: s.book, SETTLE: s.settle, WAIVE: s.waive, WITHHOLD: s.withhold, APPOINT: s.appoint, DATED: s.instruct}[kind](row, signers, index)
 
     # ---- The end of a block ----
 
@@ -266,9 +280,17 @@ class Obligations:
             return
         it = s.live[id]
         for side in sides:
+            it["withheld"][side] |= (it["marks"][side], mark) == (STOPPED, WAIVED)
             it["marks"][side] = mark
         ends = all(it["marks"]) and (it["trade"] is not None or it["due_since"] is not None)
         s.tell(index, "waived" if ends else "marked", it, ends=ends)
+
+    def record_flag(s, index, id, sides, on):
+        if id not in s.live:
+            return
+        for side in sides:
+            s.live[id]["withheld"][side] = on
+        s.tell(index, "marked", s.live[id])
 
     def finish(s):
         """Records the block's changes, lets obligations fall due and lapse, and gives each member's events."""

@@ -5,15 +5,17 @@ from blake3 import blake3
 
 INSTRUCT, CANCEL, OPEN, FREEZE, UNFREEZE, PROPOSE, ROTATE, GRANT, REVOKE, RECOVERY, REPLACE, DECLARE, LINKED = 3, 4, 5, 6, 7, 11, 12, 13, 14, 17, 18, 19, 64  # a row is (kind + LINKED, fields...)
 BOOK, SETTLE, WAIVE, APPOINT, DATED = range(20, 25)
+TURN, ONCE, WITHHOLD, CONSENT = range(25, 29)  # a turn's row ends with the head that it leads to
 VENUES = (100, 102)  # the genesis's, and one that the runs with obligations admit
 CHANGES = "due settled marked waived lapsed".split()
-Dated = collections.namedtuple("Dated", "member side account counterparty asset quantity cash trade valid_until hold reference settle_at currency net whole revision")
+Dated = collections.namedtuple("Dated", "member side account counterparty asset quantity cash trade valid_until hold reference settle_at currency net flags revision")
 QUOTAS, DAY = "accounts holdings assets instructions work_per_day".split(), 86_400_000
 OUTCOMES = """settled unknown_account unknown_asset unauthorized frozen insufficient_securities insufficient_cash linked_failure unknown_party key_in_use
 symbol_in_use supply_exceeded ledger_full pending suspended unknown_motion accounts_quota holdings_quota assets_quota work_quota motions_quota duplicate_instruction
 unknown_instruction validity_ended mismatch_side mismatch_asset mismatch_quantity mismatch_cash instructions_quota mandate_exceeded unknown_validator name_in_use
 too_many_changes unsound_parameters unsupported_protocol too_soon unsound_governors sent_too_late too_far_ahead matched mismatch_currency mismatch_date net_closed
-unknown_obligation not_due bad_part obligation_taken already_marked no_mandate not_marked""".split()
+unknown_obligation not_due bad_part obligation_taken already_marked no_mandate not_marked
+out_of_turn repeated id_in_use withheld already_withheld not_withheld no_consent lowers_f numeric_name""".split()
 CODE, PARAMETERS = {name: chr(48 + at) for at, name in enumerate(OUTCOMES)}, "horizon_ms max_skew_ms max_block_work max_lane_work max_uncertified_work".split()
 POOL = [1000 * k + 300 + member for k in range(4) for member in range(6)]  # the accounts of the instructions, which trade only among themselves
 
@@ -51,10 +53,15 @@ def dated_bytes(it): return instruction_bytes(it) + uv(*it[11:15]) + bytes([it[1
 def net_id(a, b, asset, currency, settle_at): return H(b"net", uv(min(a, b), max(a, b), asset, currency, settle_at)).hex()
 def own_id(a, b, trade): return H(b"obligation", fields(min(a, b), max(a, b), trade)).hex()
 def end_id(obligation, member): return H(b"obligation-end", bytes.fromhex(obligation) + uv(member)).hex()
+def hash_of(purpose, rows): return H(purpose, uv(len(rows)) + b"".join(map(entry, rows))).hex()
+def guard_key(party, name, is_id): key = H(b"used-id" if is_id else b"series", fields(party, name))[:16]; return (key[:15] + bytes([key[15] & 254 | is_id])).hex()
 def events_of(notice): return notice[3] if len(notice) > 3 else []
 
 def clearing_bytes(kind, rest):
     if kind == SETTLE: return uv(len(rest[0])) + b"".join(bytes.fromhex(id) + uv(part) for id, part in rest[0])
+    if kind == TURN: return fields(*rest[:2], bytes.fromhex(rest[2]), rest[3])
+    if kind == ONCE: return fields(*rest)
+    if kind == WITHHOLD: return fields(rest[0], bytes.fromhex(rest[1]), rest[2])
     if kind != WAIVE: return uv(*rest)
     member, id, mark, quantity, cash, last = rest
     return fields(member, bytes.fromhex(id), mark) + uv(zigzag(quantity), zigzag(cash), last) * (mark == 1)
@@ -86,7 +93,7 @@ def slots(held, depth=None):
 class Wire:
     """Decodes one answer. `sound` stays true while its hashes lead to the certified checkpoint. `signed_in` has the epochs on whose
     signatures it rests, where these are not on the epoch's closing checkpoint."""
-    def __init__(s, data, certificates): s.d, s.i, s.sound, s.certificates, s.signed_in = data, 0, True, certificates, set()
+    def __init__(s, data, certificates): s.d, s.i, s.sound, s.certificates, s.signed_in, s.created = data, 0, True, certificates, set(), {}
     def take(s, n): s.i += n; return s.d[s.i - n:s.i]
     def many(s, item): return [item() for _ in range(s.int())]
     def int(s):
@@ -121,9 +128,12 @@ class Wire:
         """One that the command line has made of a bulk file's payments, or a settler's."""
         def entry():
             reference, flags, kind = s.text(), s.int(), s.int()
+            if kind == TURN: return reference, [TURN, *s.sized(lambda: [s.int(), s.text(), s.take(32).hex(), s.take(s.int())])[:3], ""]  # the note is the tool's own affair
             if kind == SETTLE: return reference, (kind + LINKED * flags, s.sized(lambda: s.many(lambda: [s.take(32).hex(), s.int()])))
             return reference, (kind + LINKED * flags, *([s.int() for _ in range((4, 5, 3)[kind])] + [0, 0])[:5])
-        _, expiry, at, _, signers, entries = s.take(32), s.int(), s.i, s.int(), s.many(lambda: s.take(32)), s.many(entry)
+        _, expiry, at, _, signers, entries_at = s.take(32), s.int(), s.i, s.int(), s.many(lambda: s.take(32)), s.i
+        entries = s.many(entry)
+        if entries[0][1][0] == TURN: entries[0][1].append(H(b"turn", s.d[entries_at:s.i]).hex())
         return dict(id=H(b"envelope", s.d[:at] + H(b"body", s.d[at:s.i])).hex(), expiry=expiry, size=len(s.d), references=[it for it, _ in entries], rows=[it for _, it in entries]), signers
     def parties(s): return dict(a="parties", parties=json.loads(s.take(len(s.d)))[:6])
     def notice(s):
@@ -139,7 +149,7 @@ class Wire:
     def obligation(s):
         id, sides = s.take(32).hex(), [[s.int() for _ in range(3)] for _ in range(2)]
         accounts, members, marks = map(list, zip(*sides))
-        return dict(id=id, accounts=accounts, members=members, marks=marks, asset=s.int(), currency=s.int(), settle_at=s.int(), quantity=s.signed(), cash=s.signed(), trades=s.int(), whole=s.int(),
+        return dict(id=id, accounts=accounts, members=members, marks=[mark & 3 for mark in marks], withheld=[mark >> 2 for mark in marks], asset=s.int(), currency=s.int(), settle_at=s.int(), quantity=s.signed(), cash=s.signed(), trades=s.int(), whole=s.int(),
                     trade=s.text() if s.int() else None, due_since=s.option())
     def event(s):
         def what():
@@ -162,6 +172,7 @@ class Wire:
         return node
     def result(s):
         at, id, first, outcomes, created, swept = s.i, s.take(32), s.int(), s.many(s.int), s.many(s.int), s.many(s.int)
+        if created: s.created[id.hex()] = created[0]
         return [id.hex(), first, "".join(chr(48 + it) for it in outcomes), swept], H(b"result", s.d[at:s.i])
     def fate(s):
         tag = s.int()
@@ -175,13 +186,23 @@ class Wire:
         free, records = {asset: amount - dict(held).get(asset, 0) for asset, amount in owned}, s.many(lambda: s.take(64))
         stock = [it for it in free.items() if it[0] and it[1]] + [(asset + 2**31, amount) for asset, amount in held]
         count, tail = (len(stock), slots(stock)) if len(stock) <= 4 else (255, slots(stock, 0))
-        records.insert(id % 4, struct.pack("<I?B2xQ48s", member, frozen, count, free.get(0, 0), tail))
+        records.insert(id % 4, struct.pack("<IBB2xQ48s", member, frozen, count, free.get(0, 0), tail))
         root, at, _, accounts_root, _ = s.path(blake3(b"".join(records)).digest()), s.i, s.int(), s.take(32), s.take(96)
         s.sound &= root == accounts_root
-        return dict(s.proof("state", H(b"state", s.d[at:s.i])), a="account", about=id, held=fingerprint((owned, held, bool(frozen))), **dict(owned=owned, holds=held) if id in POOL else {})
+        return dict(s.proof("state", H(b"state", s.d[at:s.i])), a="account", about=id, held=fingerprint((owned, held, bool(frozen & 1))), needs_consent=bool(frozen & 2), **dict(owned=owned, holds=held) if id in POOL else {})
+    def guard(s):
+        def record(): return dict(until=s.int(), entries=s.take(32).hex(), outcome=OUTCOMES[s.int()], height=s.int(), index=s.int(), created=s.option()) if s.int() else dict(head=s.take(32).hex(), turns=s.int(), height=s.int())
+        key, at, lines = s.take(16), s.i, [(s.take(16), s.take(16), s.int(), record()) for _ in range(4) if s.int()]
+        root, pages = s.path(H(b"guards", s.d[at:s.i])), s.int()
+        s.sound &= not lines or any(own <= key < next if own < next else own <= key or key < next for own, next, *_ in lines)
+        at, _, roots = s.i, s.take(32), dict(s.many(lambda: (s.int(), s.take(32))))
+        sections, at, _, _, instructions, _ = H(b"sections", s.d[at:s.i]), s.i, s.int(), s.take(64), s.take(32), s.take(32)
+        s.sound &= sections == instructions and roots.get(2) == H(b"guard-pages", uv(pages) + (root if lines else bytes(32)))
+        return dict(s.proof("state", H(b"state", s.d[at:s.i])), a="guard", proven=key.hex(), record=next((it for own, _, _, it in lines if own == key), None))
     def block(s):
+        s.created = {}
         results, notices, bodies = s.many(s.result), s.many(s.notice), s.many(lambda: s.take(s.int()))
         level = [leaf for _, leaf in results + notices] or [bytes(32)]
         while len(level) > 1: level = [join4(level[i:i + 4]) for i in range(0, len(level), 4)]
-        return dict(s.proof("results", level[0]), results=[it for it, _ in results], notices=[it for it, _ in notices], bodies=bodies)
+        return dict(s.proof("results", level[0]), results=[it for it, _ in results], notices=[it for it, _ in notices], created=s.created, bodies=bodies)
     def page(s): return dict(a="page", blocks=s.many(s.block))
