@@ -122,7 +122,7 @@ impl Rate {
     fn of(self, held: u128) -> Result<u128> {
         let amount = held.checked_mul(self.paid).map(|product| product / self.per);
         amount
-            .filter(|&amount| amount <= u64::MAX.into())
+            .filter(|&amount| amount <= u128::from(u64::MAX))
             .context("at that rate, more is due than any supply can be")
     }
 }

@@ -255,6 +255,11 @@ pub(crate) fn describe(decision: &Decision, assets: &Assets) -> String {
         Decision::SetQuotas { party, quotas } => format!("give party {party} quotas of {quotas}"),
         Decision::Suspend { party } => format!("suspend party {party}"),
         Decision::Reinstate { party } => format!("reinstate party {party}"),
+        Decision::CloseOut { defaulter, survivor } => format!(
+            "close out {}, so that {} may end their obligations and take their pledges",
+            assets.member(defaulter),
+            assets.member(survivor)
+        ),
         Decision::Reconfigure { ref change } => describe_change(change, assets),
         Decision::ChangeGovernors { ref add, ref remove, threshold } => format!(
             "add {} to the governors, remove {}, and let any {threshold} decide",

@@ -245,6 +245,53 @@ pub(crate) fn describe(transaction: &Transaction, assets: &Assets) -> String {
             once.id,
             instructions::show_time(once.until)
         ),
+        Line(ref terms) => {
+            let (member, other) = (assets.member(terms.member), assets.member(terms.other));
+            let line = if terms.existing { "its existing line" } else { "a line" };
+            match terms.credit {
+                Some(credit) => {
+                    format!("let {member} give {other} {line} with a credit of {credit}")
+                }
+                None => format!("remove {line} that {member} gives {other}"),
+            }
+        }
+        RequireLines(rule) => {
+            let whom = if rule.on { "only on its lines" } else { "from anybody" };
+            format!("let {} take dated trades {whom}", assets.member(rule.member))
+        }
+        AppointPoster(appointment) => {
+            let poster = appointment.poster.map_or("no venue".into(), |id| format!("venue {id}"));
+            format!("let {poster} post the prices of {}", assets.member(appointment.member))
+        }
+        Prices(ref update) => {
+            let quotes = update.quotes.iter().map(|quote| {
+                let (name, most) =
+                    (assets.name(quote.asset), assets.show(quote.asset, quote.pledge_limit));
+                format!("; {name} at {} to {}, pledged up to {most}", quote.bid, quote.ask)
+            });
+            let removed =
+                update.remove.iter().map(|&asset| format!("; no price for {}", assets.name(asset)));
+            format!(
+                "post update {} of the prices of {}, good until {}{}",
+                update.number,
+                assets.member(update.member),
+                instructions::show_time(update.good_until),
+                String::from_iter(quotes.chain(removed))
+            )
+        }
+        Pledge(ref pledge) => format!(
+            "pledge {} in account {} to {}",
+            assets.show(pledge.asset, pledge.quantity),
+            pledge.account,
+            assets.member(pledge.creditor)
+        ),
+        Release(ref release) => format!(
+            "release {} that account {} has pledged to {}, into account {}",
+            assets.show(release.asset, release.quantity),
+            release.account,
+            assets.member(release.creditor),
+            release.to
+        ),
         RequireConsent(ConsentRule { account, on: true }) => {
             format!("let account {account} take only the deliveries that its member signs")
         }

@@ -73,6 +73,7 @@ fn caveat(transaction: &Transaction) -> Option<&'static str> {
         Settle(_) => Some("this moves what remains of its obligations, which may be less by then"),
         Withhold(_) => Some("the member can change this flag again at any time"),
         Appoint(_) | Turn(_) | Once(_) | RequireConsent(_) => None,
+        Line(_) | RequireLines(_) | AppointPoster(_) | Prices(_) | Pledge(_) | Release(_) => None,
         Sweep { .. } => Some("this sweep moves nothing if its account has been emptied first"),
         Propose { .. } | Approve { .. } => Some("this motion may only stay open, and never pass"),
         Transfer { .. } | Trade { .. } | Cancel(_) | Issue { .. } | Redeem { .. } => None,

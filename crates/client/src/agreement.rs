@@ -12,7 +12,7 @@ use futures::{
 };
 use serde::de::DeserializeOwned;
 use tallyrun_protocol::{
-    Checkpoint, Digest, DuePlace, Height, PartyId, PartyName, ValidatorId,
+    Checkpoint, Digest, DuePlace, Height, Line, LineFilter, PartyId, PartyName, ValidatorId,
     api::{
         ListedObligation, ObligationFilter, PartyStatus, PendingInstruction, PendingSide, Whose,
     },
@@ -168,6 +168,34 @@ impl Client {
         }
     }
 
+    /// All lines, or those that a member gives or is given. f+1 validators agree on which there are, and on the
+    /// credit and the survivor of each. Its cover and pledges change with every block, and are the word of one of
+    /// those. `within` is for each page.
+    pub async fn agreed_lines(
+        &self,
+        member: Option<PartyId>,
+        within: Duration,
+    ) -> Result<Vec<Line>, AgreementError> {
+        let panel = Panel::of(self, within).await?;
+        let height = self.min_height();
+        let (mut filter, mut lines) = (LineFilter { member, after: None }, Vec::new());
+        loop {
+            let ask = |validator| async move {
+                let height = self.fresh_height(validator, height).await?;
+                let listed = self.ask_lines(validator, filter, height).await?;
+                self.have_proven(validator, listed.height).await?;
+                let list = listed.list.into_iter().map(ByTerms).collect();
+                Ok(Page::of(list, Line::PAGE, |ByTerms(line)| (line.creditor, line.debtor)))
+            };
+            let Page { entries, end } = panel.agree(ask).await?;
+            lines.extend(entries.into_iter().map(|(_, ByTerms(line))| line));
+            filter.after = end;
+            if end.is_none() {
+                return Ok(lines);
+            }
+        }
+    }
+
     /// What f+1 validators agree on of a page that [`Self::list`] reads, at or above [`Self::min_height`].
     /// `entries` picks what matters, each with a key, and leaves out what changes with every block.
     pub async fn agreed_list<L: DeserializeOwned, K: Copy + Ord, T: Copy + PartialEq>(
@@ -257,6 +285,16 @@ impl PartialEq for ById {
     }
 }
 
+/// The same for a line.
+#[derive(Clone)]
+struct ByTerms(Line);
+
+impl PartialEq for ByTerms {
+    fn eq(&self, other: &Self) -> bool {
+        (self.0.credit, self.0.survivor) == (other.0.credit, other.0.survivor)
+    }
+}
+
 /// The validators that one read asks.
 struct Panel<'a> {
     client: &'a Client,
@@ -301,7 +339,7 @@ impl<'a> Panel<'a> {
     async fn agree<K, T, F>(&self, ask: impl Fn(usize) -> F) -> Result<Page<K, T>, AgreementError>
     where
         K: Copy + Ord,
-        T: Copy + PartialEq,
+        T: Clone + PartialEq,
         F: Future<Output = Result<Page<K, T>, Failure>>,
     {
         let ask = &ask;

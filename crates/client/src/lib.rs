@@ -26,6 +26,7 @@ mod agreement;
 mod backlog;
 mod client;
 mod confirmation;
+mod cover;
 mod endings;
 mod epochs;
 mod exchange;

@@ -84,7 +84,10 @@ impl LinkedGroup {
             | Issue { .. }
             | Redeem { .. }
             | Book(_)
-            | Settle(_) => self.others += 1,
+            | Settle(_)
+            | Pledge(_)
+            | Release(_) => self.others += 1,
+            Line(_) | RequireLines(_) | AppointPoster(_) | Prices(_) => {}
             Instruct(side) => self.add_side(side),
             InstructDated(side) => self.add_side(&side.instruction),
             Cancel(it) => {

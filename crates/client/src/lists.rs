@@ -130,7 +130,7 @@ impl Client {
     }
 
     /// As [`Self::read_state`], with a least height that is within [`Config::max_age`](crate::Config::max_age).
-    async fn read_list<T, F: Future<Output = Result<T, Failure>>>(
+    pub(crate) async fn read_list<T, F: Future<Output = Result<T, Failure>>>(
         &self,
         within: Duration,
         ask: impl Fn(usize, Height) -> F,

@@ -4,8 +4,8 @@ use std::slice;
 
 use bytes::Bytes;
 use tallyrun_protocol::{
-    CertifiedAccount, CertifiedAssets, CertifiedGuard, CertifiedNotice, CheckpointProof,
-    ProofError,
+    CertifiedAccount, CertifiedAssets, CertifiedGuard, CertifiedLine, CertifiedNotice,
+    CertifiedPrices, CheckpointProof, ProofError,
     api::{Fate, NOTICES_PAGE_BYTES, Status, group::MAX_FATE_BYTES},
 };
 
@@ -83,6 +83,18 @@ impl Reply for CertifiedAccount {
 }
 
 impl Reply for CertifiedGuard {
+    async fn verify(&mut self, verifier: &Verifier) -> Result<(), Unverified> {
+        Ok(verifier.verify(slice::from_mut(self)).await?)
+    }
+}
+
+impl Reply for CertifiedLine {
+    async fn verify(&mut self, verifier: &Verifier) -> Result<(), Unverified> {
+        Ok(verifier.verify(slice::from_mut(self)).await?)
+    }
+}
+
+impl Reply for CertifiedPrices {
     async fn verify(&mut self, verifier: &Verifier) -> Result<(), Unverified> {
         Ok(verifier.verify(slice::from_mut(self)).await?)
     }

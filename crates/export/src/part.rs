@@ -110,6 +110,16 @@ impl Part {
             }
             Turn(turn) => turn.party == self.member,
             Once(once) => once.party == self.member,
+            Line(terms) => [terms.member, terms.other].contains(&self.member),
+            Pledge(pledge) => {
+                pledge.creditor == self.member || self.accounts.contains(&pledge.account)
+            }
+            Release(release) => {
+                release.creditor == self.member || self.accounts.contains(&release.account)
+            }
+            AppointPoster(appointment) => appointment.member == self.member,
+            // A line that the member is given later is valued with the prices that were posted before it.
+            Prices(_) | RequireLines(_) => true,
             RequireConsent(rule) => self.accounts.contains(&rule.account),
             Appoint(appointment) => appointment.member == self.member,
             Cancel(it) => [it.member, it.counterparty].contains(&self.member),
@@ -145,6 +155,10 @@ impl Part {
                 | InsufficientCash
                 | HoldingsQuota
                 | InstructionsQuota
+                | Uncovered
+                | NoLine
+                | PricesExpired
+                | ClosedOut
         );
         match &failed.entry.transaction {
             Trade { .. } | Book(_) => had_consent && self.names_an_own_account(failed),
@@ -181,7 +195,13 @@ impl Part {
             | Turn(_)
             | Once(_)
             | Withhold(_)
-            | RequireConsent(_) => false,
+            | RequireConsent(_)
+            | Line(_)
+            | RequireLines(_)
+            | AppointPoster(_)
+            | Prices(_)
+            | Pledge(_)
+            | Release(_) => false,
         }
     }
 

@@ -14,11 +14,19 @@ const SIGNATURES_IN_A_PAIRING: usize = 150;
 
 #[test]
 fn the_worst_of_every_kind_of_transaction_costs_no_more_than_its_work_pays_for() {
-    let mut bench = Bench::new(100_000).unwrap();
+    hold_to_work(Bench::new(100_000).unwrap(), false);
+}
+
+#[test]
+fn nor_does_the_worst_of_every_kind_that_concerns_cover() {
+    hold_to_work(Bench::with_lines(100_000, 2).unwrap(), true);
+}
+
+fn hold_to_work(mut bench: Bench, with_lines: bool) {
     let idle = allocation_counter::measure(|| drop(bench.execute(&[])));
     bench.undo();
     let mut faults = Vec::new();
-    for &kind in Kind::value_variants() {
+    for &kind in Kind::value_variants().iter().filter(|kind| kind.needs_lines() == with_lines) {
         for case in kind.cases(&bench) {
             let mut load = bench.load(&case, Envelope::MAX_WORK);
             let mut executed = Default::default();

@@ -41,7 +41,7 @@ enum Change {
 }
 
 impl Changes {
-    fn on_undo(&mut self, undo: impl FnOnce(&mut Registry) + 'static) {
+    pub(crate) fn on_undo(&mut self, undo: impl FnOnce(&mut Registry) + 'static) {
         self.0.push(Change::InRegistry(Box::new(undo)));
     }
 

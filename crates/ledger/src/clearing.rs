@@ -7,6 +7,7 @@
 //! market account does.
 
 mod book;
+mod counters;
 mod owed;
 mod record;
 mod registry;
@@ -19,7 +20,7 @@ use tallyrun_protocol::{Digest, Outcome, PublicKey, Timestamp, Transaction};
 
 pub(crate) use self::book::{Target, require_room_to_get};
 pub use self::owed::{Owed, OwingSide, OwnTerms};
-pub(crate) use self::record::{Update, record, take_turns};
+pub(crate) use self::record::{Recorded, Update, record, take_turns};
 use crate::movement::Failure;
 use crate::{Balance, Books};
 
@@ -89,6 +90,7 @@ impl<'a> Clearing<'a> {
         let pieces = team.map(pieces, |range| prepare(books, &steps[range]));
         let mut prepared = Vec::with_capacity(steps.len());
         pieces.into_iter().for_each(|piece| prepared.extend(piece));
+        waive::join(books, &steps, &mut prepared);
         let contested = Contested::among(&prepared, books);
         Self { now, steps, prepared, positions, contested }
     }

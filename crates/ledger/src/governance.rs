@@ -10,7 +10,7 @@ use crate::changes::{Changes, Done, next_id};
 use crate::meter::Meter;
 use crate::movement::require;
 use crate::party::PartyRecord;
-use crate::{Holder, MAX_IDS, Registry, reconfiguration};
+use crate::{Holder, MAX_IDS, Registry, cover, reconfiguration};
 
 /// Opens a motion, or with `motion` adds to an open one. At the threshold, carries it out.
 pub(crate) fn approve(
@@ -114,6 +114,9 @@ fn check(registry: &Registry, decision: &Decision, now: Timestamp) -> Result<(),
         Decision::ChangeGovernors { ref add, ref remove, threshold } => {
             next_governors(registry, add, remove, threshold).map(drop)
         }
+        Decision::CloseOut { defaulter, survivor } => {
+            cover::rules::check_close_out(registry, [defaulter, survivor])
+        }
         Decision::SetQuotas { party, .. }
         | Decision::Suspend { party }
         | Decision::Reinstate { party } => {
@@ -150,6 +153,9 @@ fn carry_out(
             (record.quotas, record.meter) =
                 (quotas, Meter::new(now, used.min(quotas.work_per_day)));
         }),
+        Decision::CloseOut { defaulter, survivor } => {
+            cover::rules::close_out(registry, changes, [defaulter, survivor])
+        }
         Decision::Suspend { party } => {
             changes.edit_party(registry, party, |record| record.suspended = true)
         }

@@ -32,7 +32,7 @@ pub(crate) fn unasked_delivery(transaction: &Transaction) -> Option<Leg> {
     let legs = match transaction {
         Transfer { .. } | Sweep { .. } | Issue { .. } => transaction.legs()?,
         // The buyer has agreed, and pays for the room.
-        Trade { .. } | Instruct(_) | Settle(_) => return None,
+        Trade { .. } | Instruct(_) | Settle(_) | Release(_) => return None,
         // These credit no account.
         Cancel(_)
         | OpenAccount { .. }
@@ -56,7 +56,12 @@ pub(crate) fn unasked_delivery(transaction: &Transaction) -> Option<Leg> {
         | Turn(_)
         | Once(_)
         | Withhold(_)
-        | RequireConsent(_) => return None,
+        | RequireConsent(_)
+        | Line(_)
+        | RequireLines(_)
+        | AppointPoster(_)
+        | Prices(_)
+        | Pledge(_) => return None,
     };
     Some(legs.delivery).filter(|leg| leg.asset != AssetId::CASH)
 }

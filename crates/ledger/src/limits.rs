@@ -15,6 +15,10 @@ pub const MAX_ASSETS: u64 = 1 << 19;
 /// that they send, and thousands of the others.
 pub(crate) const UPKEEP_WORK_PER_DAY: u64 = 4 << 20;
 
+/// What a payer is charged after the block for each obligation that its transactions have opened. It pays for the
+/// four events that tell two members when that falls due and when it lapses.
+pub(crate) const OPENING_WORK: u64 = 512;
+
 /// From the opening of a draft until the epoch may end. A validator that is to leave takes no more
 /// envelopes meanwhile, so that those which it has taken are ordered while it still has a lane.
 pub const NOTICE_MS: u64 = 1_000;

@@ -6,11 +6,13 @@
 //! and once it runs out they are only checked in order, not run again.
 
 use serde::{Deserialize, Serialize};
+use tallyrun_executor::View;
 use tallyrun_protocol::{
     Appointment, AssetId, MandateLimits, Outcome, PartyId, Timestamp, api::MandateStatus,
 };
 
-use crate::movement::require;
+use crate::cover::due;
+use crate::movement::{Failure, require};
 use crate::{Balance, Books};
 
 /// What a side of a trade gives, and so the limit that it counts against.
@@ -18,6 +20,30 @@ use crate::{Balance, Books};
 pub(crate) enum Leg {
     Cash,
     Units,
+}
+
+/// The limit on one leg of a mandate.
+#[derive(Clone, Copy)]
+pub(crate) struct Limit {
+    /// The counter of what the venue can still sign today.
+    left: Balance,
+    /// The member and the venue.
+    parties: [PartyId; 2],
+    leg: Leg,
+}
+
+impl Limit {
+    /// For an amount that falls due on this date, or else at once.
+    #[inline]
+    pub(crate) fn charge<B: Books>(
+        self,
+        view: &mut impl View<B, Failure>,
+        (amount, date): (u64, Option<Timestamp>),
+        position: u16,
+    ) {
+        view.debit(self.left, amount, Failure { position, outcome: Outcome::MandateExceeded });
+        due::charge(view, (self.parties, date), (self.leg, amount), position);
+    }
 }
 
 /// A mandate that is in force.
@@ -52,27 +78,25 @@ impl Grant {
     }
 
     #[inline]
-    pub(crate) fn left(&self, leg: Leg) -> Option<Balance> {
-        self.left[leg as usize]
+    pub(crate) fn limit(&self, parties: [PartyId; 2], leg: Leg) -> Option<Limit> {
+        self.left[leg as usize].map(|left| Limit { left, parties, leg })
     }
 
-    /// The counter that a `book` is charged to, if the member is to give one asset for the other.
+    /// The limit that a `book` is charged to, if the member is to give one asset for the other.
     #[inline]
-    pub(crate) fn left_to_book(
+    pub(crate) fn limit_to_book(
         &self,
+        parties: [PartyId; 2],
         gives: AssetId,
         gets: AssetId,
-    ) -> Result<Option<Balance>, Outcome> {
+    ) -> Result<Option<Limit>, Outcome> {
         let Some(Appointment { currency, .. }) = self.appointment.filter(|_| self.is_counted())
         else {
             return Ok(None);
         };
         require(currency == gives || currency == gets, Outcome::MandateExceeded)?;
-        Ok(self.left(if gives == currency || gives == AssetId::CASH {
-            Leg::Cash
-        } else {
-            Leg::Units
-        }))
+        let is_cash = gives == currency || gives == AssetId::CASH;
+        Ok(self.limit(parties, if is_cash { Leg::Cash } else { Leg::Units }))
     }
 
     #[inline]
@@ -98,7 +122,7 @@ impl Grant {
         MandateStatus { venue, limits: self.limits, cash_today, units_today }
     }
 
-    fn daily_limits(&self) -> [Option<u64>; 2] {
+    pub(crate) fn daily_limits(&self) -> [Option<u64>; 2] {
         [self.limits.cash_per_day, self.limits.units_per_day]
     }
 
@@ -107,21 +131,37 @@ impl Grant {
     }
 
     fn with_counters(self, books: &mut impl Books, now: Timestamp) -> Self {
-        let (limits, used) = (self.daily_limits(), self.used_on(now));
-        let left = |leg: usize| Some(books.scratch(limits[leg]?.saturating_sub(used[leg])));
-        Self { left: std::array::from_fn(left), ..self }
+        Self { left: counters_for(books, self.daily_limits(), self.used_on(now)), ..self }
     }
 
     /// With what the block has taken from its counters so far.
     fn counted(self, books: &impl Books, now: Timestamp) -> Self {
-        let (limits, before) = (self.daily_limits(), self.used_on(now));
-        let used = std::array::from_fn(|leg| match limits[leg].zip(self.left[leg]) {
-            // A limit can have been lowered to less than was used.
-            Some((limit, left)) => before[leg].max(limit - books.value(left)),
-            None => before[leg],
-        });
+        let before = self.used_on(now);
+        let used = used_by_now(books, before, (self.daily_limits(), self.left));
         if used == before { self } else { Self { day: now.day(), used, ..self } }
     }
+}
+
+/// For each leg that is limited, a counter of what is left.
+pub(crate) fn counters_for(
+    books: &mut impl Books,
+    limits: [Option<u64>; 2],
+    used: [u64; 2],
+) -> [Option<Balance>; 2] {
+    std::array::from_fn(|leg| Some(books.scratch(limits[leg]?.saturating_sub(used[leg]))))
+}
+
+/// What was used `before` such counters were made, with what has been taken from them.
+pub(crate) fn used_by_now(
+    books: &impl Books,
+    before: [u64; 2],
+    (limits, left): ([Option<u64>; 2], [Option<Balance>; 2]),
+) -> [u64; 2] {
+    std::array::from_fn(|leg| match limits[leg].zip(left[leg]) {
+        // A limit can have been lowered to less than was used.
+        Some((limit, left)) => before[leg].max(limit - books.value(left)),
+        None => before[leg],
+    })
 }
 
 /// Begins a block.

@@ -66,7 +66,13 @@ impl<'a> Request<'a> {
             | Transaction::Turn(_)
             | Transaction::Once(_)
             | Transaction::Withhold(_)
-            | Transaction::RequireConsent(_) => None,
+            | Transaction::RequireConsent(_)
+            | Transaction::Line(_)
+            | Transaction::RequireLines(_)
+            | Transaction::AppointPoster(_)
+            | Transaction::Prices(_)
+            | Transaction::Pledge(_)
+            | Transaction::Release(_) => None,
         }
     }
 

@@ -11,8 +11,8 @@
 use serde::{Deserialize, Serialize};
 use tallyrun_protocol::{Envelope, EpochRecord, Timestamp};
 
-use crate::limits::UPKEEP_WORK_PER_DAY;
-use crate::{Holder, Registry};
+use crate::limits::{OPENING_WORK, UPKEEP_WORK_PER_DAY};
+use crate::{Holder, Registry, cover};
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Meter {
@@ -88,11 +88,43 @@ impl Registry {
     /// A bill must be paid, or given up, before the next is made out.
     #[inline]
     pub fn pay(&mut self, bill: &Bill<'_>) {
-        *match bill.payer {
+        *self.meter_mut(bill.payer) = bill.used;
+    }
+
+    #[inline]
+    fn meter_mut(&mut self, payer: Holder) -> &mut Meter {
+        match payer {
             Holder::Party(id) => &mut self.record_mut(id).meter,
             Holder::Recovery(id) => &mut self.record_mut(id).recovery_meter,
             Holder::Governor(place) => &mut self.governor_meters[place],
             Holder::Validator(id) => &mut self.succession.occupants[id.index()].meter,
-        } = bill.used;
+        }
+    }
+}
+
+/// Ends a block. There is a bill for each obligation that a transaction has opened.
+///
+/// The charge stops at the quota, since the overdraft is only as large as what can be on its way.
+pub(crate) fn charge_openings<'a>(
+    registry: &mut Registry,
+    bills: impl Iterator<Item = &'a Bill<'a>>,
+    now: Timestamp,
+) {
+    if registry.epoch().protocol < cover::PROTOCOL {
+        return;
+    }
+    for bill in bills {
+        let payer = match bill.payer {
+            // The block may have moved or removed it.
+            Holder::Governor(_) => {
+                let holder = registry.registered(bill.envelope.payer());
+                holder.filter(|holder| matches!(holder, Holder::Governor(_)))
+            }
+            Holder::Party(_) | Holder::Recovery(_) | Holder::Validator(_) => Some(bill.payer),
+        };
+        let Some(payer) = payer else { continue };
+        let Allowance { used, quota } = registry.allowance(payer, now);
+        let charged = used.saturating_add(OPENING_WORK).min(quota);
+        *registry.meter_mut(payer) = Meter::new(now, charged.max(used));
     }
 }

@@ -8,13 +8,14 @@ use tallyrun_protocol::{
     Transaction,
 };
 
-use crate::clearing::Clearing;
+use crate::changes::Changes;
+use crate::clearing::{self, Clearing};
 use crate::guards::Refusal;
-use crate::mandate;
+use crate::mandate::{self, Limit};
 use crate::matching::Matching;
 use crate::movement::{Failure, debit, deliver, require};
 use crate::swept::Swept;
-use crate::{Balance, Books, Registry, Standing, instruction};
+use crate::{Balance, Books, Registry, Standing, cover, instruction};
 
 /// What the groups of one envelope have in common.
 pub(crate) struct Source<'a> {
@@ -45,6 +46,21 @@ impl<'a> Group<'a> {
     pub(crate) fn transactions(self) -> impl Iterator<Item = (u16, &'a Transaction)> {
         let entries = &self.source.content.entries[self.start.into()..self.end.into()];
         (self.start..).zip(entries.iter().map(|entry| &entry.transaction))
+    }
+
+    /// Makes the counters that the transaction at this position can need, for a group that runs as upkeep.
+    pub(crate) fn open_counters(
+        self,
+        books: &mut impl Books,
+        changes: &mut Changes,
+        position: u16,
+    ) {
+        let Source { content, prepared, first_index, .. } = self.source;
+        if clearing::is_step(&content.entries[usize::from(position)].transaction) {
+            let (_, clearing) = prepared.get().expect("it is set before any group runs");
+            let index = first_index + u32::from(position);
+            clearing.open_counters_of(books, changes, index, &content.signers);
+        }
     }
 }
 
@@ -81,7 +97,13 @@ pub(crate) fn is_payment(transaction: &Transaction) -> bool {
         | ReplaceCredentials { .. }
         | DeclareProtocol { .. }
         | Appoint(_)
-        | RequireConsent(_) => false,
+        | RequireConsent(_)
+        | Line(_)
+        | RequireLines(_)
+        | AppointPoster(_)
+        | Prices(_)
+        | Pledge(_)
+        | Release(_) => false,
     }
 }
 
@@ -127,12 +149,8 @@ fn pay<B: Books, V: View<B, Failure>>(
         Trade { from, to, asset, quantity, cash } => {
             let (buyer, limits) = check_trade(view.store(), from, to, asset, signers)?;
             for (limit, amount) in limits.into_iter().zip([quantity, cash]) {
-                if let Some(left) = limit {
-                    view.debit(
-                        left,
-                        amount,
-                        Failure { position, outcome: Outcome::MandateExceeded },
-                    );
+                if let Some(limit) = limit {
+                    limit.charge(view, (amount, None), position);
                 }
             }
             move_legs(view, group, position, transaction.legs(), buyer)
@@ -167,7 +185,16 @@ fn pay<B: Books, V: View<B, Failure>>(
         | ReplaceCredentials { .. }
         | DeclareProtocol { .. }
         | Appoint(_)
-        | RequireConsent(_) => Ok(()),
+        | RequireConsent(_)
+        | Line(_)
+        | RequireLines(_)
+        | AppointPoster(_)
+        | Prices(_) => Ok(()),
+        Pledge(ref pledge) => {
+            cover::rules::hold(view, pledge, position);
+            Ok(())
+        }
+        Release(ref release) => cover::rules::unhold(view, release, position),
         // These were decided before any group ran.
         Turn(_) | Once(_) => Ok(()),
     }
@@ -253,7 +280,7 @@ pub(crate) fn check_receiver(
     require(!receiver.suspended, Outcome::Suspended)
 }
 
-/// Returns the member that buys, and the counters of the seller's and the buyer's mandates.
+/// Returns the member that buys, and the limits of the seller's and the buyer's mandates.
 #[inline]
 fn check_trade(
     books: &impl Books,
@@ -261,11 +288,11 @@ fn check_trade(
     to: AccountId,
     asset: AssetId,
     signers: &[PublicKey],
-) -> Result<(PartyId, [Option<Balance>; 2]), Outcome> {
+) -> Result<(PartyId, [Option<Limit>; 2]), Outcome> {
     let (from, to) = find(books, from, to, asset)?;
     let consent = |side: Standing, leg| {
         let mandate = books.registry().consent_or_venues(side.member, signers, |_| true)?;
-        Ok(mandate.and_then(|(_, mandate)| mandate.left(leg)))
+        Ok(mandate.and_then(|(venue, mandate)| mandate.limit([side.member, venue], leg)))
     };
     let (seller, buyer) = (consent(from, mandate::Leg::Units), consent(to, mandate::Leg::Cash));
     Registry::both(seller.map(drop), buyer.map(drop))?;

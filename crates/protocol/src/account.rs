@@ -37,7 +37,7 @@ pub struct Account {
     pub needs_consent: bool,
     /// All that it owns, by rising asset and without empty ones.
     pub holdings: Vec<Holding>,
-    /// The part of that which is held for pending instructions, in the same form.
+    /// The part of that which is held for pending instructions and pledges, in the same form.
     pub held: Vec<Holding>,
 }
 

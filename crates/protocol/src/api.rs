@@ -14,6 +14,9 @@
 //! | `GET /v1/members/{id}/instructions` | `whose`, `dated`, `height`, `index`, `min_height`, `timeout_ms` | a list of [`PendingInstruction`], or with `dated` of [`PendingSide`] |
 //! | `GET /v1/obligations` | `id`, `member`, `due`, `after`, `min_height`, `timeout_ms` | a list of [`ListedObligation`] |
 //! | `GET /v1/appointments` | `min_height`, `timeout_ms` | a list of [`Appointment`](crate::Appointment)s |
+//! | `GET /v1/lines` | `member`, `after`, `min_height`, `timeout_ms` | a list of [`Line`](crate::Line)s |
+//! | `GET /v1/members/{id}/lines/{debtor}` | `min_height`, `timeout_ms` | [`CertifiedLine`](crate::CertifiedLine) |
+//! | `GET /v1/members/{id}/prices` | `min_height`, `timeout_ms` | [`CertifiedPrices`](crate::CertifiedPrices) |
 //! | `GET /v1/blocks` | `height`, `index`, `limit`, `timeout_ms` | a list of [`CertifiedBlock`](crate::CertifiedBlock) |
 //! | `GET /v1/blocks/stream` | `height`, `index` | the same without end: a line of JSON each, or a little-endian `u32` length and the bytes |
 //! | `GET /v1/status` | | [`Status`] |

@@ -41,6 +41,12 @@ impl Transaction {
             | Self::Appoint(_)
             | Self::InstructDated(_) => 2,
             Self::Turn(_) | Self::Once(_) | Self::Withhold(_) | Self::RequireConsent(_) => 3,
+            Self::Line(_)
+            | Self::RequireLines(_)
+            | Self::AppointPoster(_)
+            | Self::Prices(_)
+            | Self::Pledge(_)
+            | Self::Release(_) => 3,
             Self::Propose { decision } | Self::Approve { decision, .. } => {
                 decision.first_protocol()
             }
@@ -63,6 +69,7 @@ impl Decision {
             | Self::Reinstate { .. }
             | Self::ChangeGovernors { .. } => 1,
             Self::Reconfigure { change } => change.first_protocol(),
+            Self::CloseOut { .. } => 3,
         }
     }
 }

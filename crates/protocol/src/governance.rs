@@ -7,8 +7,8 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    MotionId, PartyId, PartyName, ProvenKey, PublicKey, Quotas, Reconfiguration, Role, Timestamp,
-    ValidatorId,
+    Malformed, MotionId, PartyId, PartyName, ProvenKey, PublicKey, Quotas, Reconfiguration, Role,
+    Timestamp, ValidatorId,
 };
 
 /// A new power of the governors is a new variant here.
@@ -42,6 +42,12 @@ pub enum Decision {
         remove: Vec<PublicKey>,
         threshold: u16,
     },
+    /// Nothing between the two members settles any more. The survivor alone ends their obligations, and takes
+    /// their pledges. A second decision can name the other as the survivor.
+    CloseOut {
+        defaulter: PartyId,
+        survivor: PartyId,
+    },
 }
 
 /// Something that a decision is about.
@@ -57,9 +63,21 @@ pub enum Subject<'a> {
     Protocol,
     Clock,
     Governors,
+    /// Of two members, the lower id first.
+    CloseOut(PartyId, PartyId),
 }
 
 impl Decision {
+    pub(crate) fn check(&self) -> Result<(), Malformed> {
+        match self {
+            Self::Reconfigure { change } => change.check(),
+            Self::CloseOut { defaulter, survivor } if defaulter == survivor => {
+                Err(Malformed::OwnLine)
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// A governor approves a decision in view of how its subjects stand. Once another decision has
     /// settled one of them, that approval must count no more, or the governor who holds the last
     /// approval could repeat or reverse the others' decision alone, weeks later.
@@ -74,6 +92,9 @@ impl Decision {
                 vec![Subject::Suspension(*party)]
             }
             Self::ChangeGovernors { .. } => vec![Subject::Governors],
+            &Self::CloseOut { defaulter, survivor } => {
+                vec![Subject::CloseOut(defaulter.min(survivor), defaulter.max(survivor))]
+            }
             Self::Reconfigure { change } => match change {
                 AdmitObserver { name, credentials } => {
                     vec![Subject::Name(name), Subject::Key(credentials.identity.key)]

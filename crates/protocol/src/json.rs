@@ -127,6 +127,24 @@ impl JsonSchema for SignedDecimal {
     }
 }
 
+/// A `SignedDecimal`, or `null`.
+#[derive(JsonSchema)]
+#[schemars(with = "Option<SignedDecimal>")]
+pub struct OptionalSignedDecimal;
+
+#[derive(Serialize, Deserialize)]
+struct SignedDigits(#[serde(with = "SignedDecimal")] i128);
+
+impl OptionalSignedDecimal {
+    pub fn serialize<S: Serializer>(value: &Option<i128>, to: S) -> Result<S::Ok, S::Error> {
+        value.map(SignedDigits).serialize(to)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Option<i128>, D::Error> {
+        Ok(Option::deserialize(from)?.map(|SignedDigits(value)| value))
+    }
+}
+
 struct NumberOrDigits;
 
 impl de::Visitor<'_> for NumberOrDigits {

@@ -2,7 +2,7 @@
 
 #![deny(clippy::wildcard_enum_match_arm)]
 
-use crate::{AccountId, AssetId, Side, Transaction};
+use crate::{AccountId, AssetId, PledgeRelease, Side, Transaction};
 
 /// A delivery, and the payment against it if there is one. Both move, or neither.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -65,6 +65,17 @@ impl Transaction {
             Self::Redeem { from, asset, quantity } => {
                 (Account(from), Supply, asset, Units(quantity), None)
             }
+            // It comes out of what is held. One that goes back to its own account moves nothing.
+            Self::Release(ref release) if release.to != release.account => {
+                let PledgeRelease { account, to, asset, quantity, .. } = **release;
+                (Account(account), Account(to), asset, Units(quantity), None)
+            }
+            Self::Line(_)
+            | Self::RequireLines(_)
+            | Self::AppointPoster(_)
+            | Self::Prices(_)
+            | Self::Pledge(_)
+            | Self::Release(_) => return None,
             Self::Cancel(_)
             | Self::OpenAccount { .. }
             | Self::Freeze { .. }

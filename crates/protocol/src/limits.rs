@@ -6,9 +6,9 @@
 //! [`record`](crate::record)). Other constants only tune, or say beside them that they are part of a format.
 
 use crate::{
-    BatchBody, Credentials, Envelope, EpochRecord, Genesis, Instruction, Motion, Notice,
-    Obligation, Once, Parameters, Reconfiguration, Series, SettlementSet, Timestamp, Transaction,
-    Turn,
+    BatchBody, Credentials, Envelope, EpochRecord, Genesis, Instruction, Line, Motion, Notice,
+    Obligation, Once, Parameters, PriceList, PriceUpdate, Reconfiguration, Series, SettlementSet,
+    Timestamp, Transaction, Turn,
 };
 
 impl Envelope {
@@ -83,6 +83,22 @@ impl Once {
 
 impl SettlementSet {
     pub const MAX_LEGS: usize = 1_000;
+}
+
+impl Line {
+    /// How many one member can give. One that was removed counts until its pledges are released.
+    pub const MAX_PER_MEMBER: usize = 1_024;
+    /// How many pairs of an account and an asset can be pledged on one line.
+    pub const MAX_PLEDGES: usize = 128;
+}
+
+impl PriceList {
+    pub const MAX_QUOTES: usize = 16_384;
+}
+
+impl PriceUpdate {
+    /// Quoted and removed together.
+    pub const MAX_ASSETS: usize = 1_024;
 }
 
 impl Genesis {

@@ -119,6 +119,26 @@ pub enum Outcome {
     LowersF,
     /// A new party's name has only digits, so it could be taken for an id.
     NumericName,
+    /// The line has too little cover left in this block.
+    Uncovered,
+    /// There is no such line. For a trade: one of the members takes dated trades only on its lines.
+    NoLine,
+    /// The creditor's prices are past their `good_until`.
+    PricesExpired,
+    /// The update's number is not the next of the member's price list.
+    PricesOutOfOrder,
+    /// The creditor accepts no more of that asset on one line, or none at all.
+    PledgeLimit,
+    /// The account has not pledged so much of that asset to that creditor.
+    NotPledged,
+    /// The two members are in a close-out, in which only the survivor acts.
+    ClosedOut,
+    /// The member has given as many lines as one can.
+    LinesQuota,
+    /// The member would have more prices than one can.
+    PricesQuota,
+    /// The line has as many pledges as one can.
+    PledgesQuota,
 }
 
 impl Outcome {

@@ -22,6 +22,8 @@ impl Sections {
     /// Series and used ids. From protocol 3 on it is present even while it is empty, so a proof that
     /// something is missing from any section never has to open the instructions' own digest.
     pub const GUARDS: u32 = 2;
+    /// Lines, prices and pledges.
+    pub const COVER: u32 = 3;
 
     /// From each section's root in the order of their numbers, or `None` for one that is absent.
     pub fn new(instructions: Digest, roots: &[Option<Digest>]) -> Self {

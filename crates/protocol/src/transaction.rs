@@ -5,9 +5,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AccountId, Appointment, AssetId, Booking, Cancellation, ConsentRule, Credentials, Dated,
-    DatedInstruction, Decision, Instruction, KeyUse, Malformed, MandateLimits, MotionId, Once,
-    Outcome, PartyId, ProvenKey, Reconfiguration, SettlementSet, Symbol, Turn, ValidatorId, Waiver,
-    Withholding, codec, json::Decimal,
+    DatedInstruction, Decision, Instruction, KeyUse, LineRule, LineTerms, Malformed, MandateLimits,
+    MotionId, Once, Outcome, PartyId, Pledge, PledgeRelease, PosterAppointment, PriceUpdate,
+    ProvenKey, Reconfiguration, SettlementSet, Symbol, Turn, ValidatorId, Waiver, Withholding,
+    codec, json::Decimal,
 };
 
 /// What is large and rare is boxed, because every trade takes the room of the largest variant.
@@ -164,6 +165,42 @@ pub enum Transaction {
         #[schemars(with = "ConsentRule")]
         ConsentRule,
     ),
+    /// Gives another member a line, changes its credit, or removes it.
+    Line(
+        #[serde(with = "codec::sized")]
+        #[schemars(with = "LineTerms")]
+        Box<LineTerms>,
+    ),
+    /// Makes a member take dated trades only on its lines, or from anybody again.
+    RequireLines(
+        #[serde(with = "codec::sized")]
+        #[schemars(with = "LineRule")]
+        LineRule,
+    ),
+    /// Lets a venue post a member's prices.
+    AppointPoster(
+        #[serde(with = "codec::sized")]
+        #[schemars(with = "PosterAppointment")]
+        PosterAppointment,
+    ),
+    /// Signed by the member or by its poster.
+    Prices(
+        #[serde(with = "codec::sized")]
+        #[schemars(with = "PriceUpdate")]
+        Box<PriceUpdate>,
+    ),
+    /// Adds to the cover of a line. The debtor signs.
+    Pledge(
+        #[serde(with = "codec::sized")]
+        #[schemars(with = "Pledge")]
+        Box<Pledge>,
+    ),
+    /// Gives a pledge back to the debtor or, after a close-out, to the survivor.
+    Release(
+        #[serde(with = "codec::sized")]
+        #[schemars(with = "PledgeRelease")]
+        Box<PledgeRelease>,
+    ),
 }
 
 impl Transaction {
@@ -190,13 +227,15 @@ impl Transaction {
             Book(ref booking) => booking.check(),
             Settle(ref set) => set.check(),
             Turn(ref turn) => turn.check(),
+            Line(ref terms) if terms.member == terms.other => Err(Malformed::OwnLine),
+            Prices(ref update) => update.check(),
+            Pledge(ref pledge) if pledge.quantity == 0 => Err(Malformed::ZeroAmount),
+            Release(ref release) if release.quantity == 0 => Err(Malformed::ZeroAmount),
             CreateAsset { decimals, .. } if decimals > Self::MAX_DECIMALS => {
                 Err(Malformed::Decimals)
             }
             ReplaceCredentials { ref credentials, .. } => credentials.check(),
-            Propose { .. } | Approve { .. } => {
-                self.reconfiguration().map_or(Ok(()), Reconfiguration::check)
-            }
+            Propose { ref decision } | Approve { ref decision, .. } => decision.check(),
             Transfer { .. }
             | Trade { .. }
             | Sweep { .. }
@@ -218,7 +257,12 @@ impl Transaction {
             | Appoint(_)
             | Once(_)
             | Withhold(_)
-            | RequireConsent(_) => Ok(()),
+            | RequireConsent(_)
+            | Line(_)
+            | RequireLines(_)
+            | AppointPoster(_)
+            | Pledge(_)
+            | Release(_) => Ok(()),
         }
     }
 
@@ -292,7 +336,13 @@ impl Transaction {
             | InstructDated(_)
             | Once(_)
             | Withhold(_)
-            | RequireConsent(_) => false,
+            | RequireConsent(_)
+            | Line(_)
+            | RequireLines(_)
+            | AppointPoster(_)
+            | Prices(_)
+            | Pledge(_)
+            | Release(_) => false,
         }
     }
 
@@ -340,7 +390,13 @@ impl Transaction {
             | Self::Turn(_)
             | Self::Once(_)
             | Self::Withhold(_)
-            | Self::RequireConsent(_) => Vec::new(),
+            | Self::RequireConsent(_)
+            | Self::Line(_)
+            | Self::RequireLines(_)
+            | Self::AppointPoster(_)
+            | Self::Prices(_)
+            | Self::Pledge(_)
+            | Self::Release(_) => Vec::new(),
         }
     }
 }

@@ -38,6 +38,12 @@ const GUARD: u64 = 128;
 const CANCELLATION: u64 = 48;
 /// What runs alone, and changes one account or one entry of the registry.
 const UPKEEP: u64 = 32;
+/// A pledge or a release, which copies and hashes its line's list of them.
+const PLEDGE: u64 = 512;
+/// What values a member's lines with all its prices, or rewrites its list of those.
+const VALUATION: u64 = 32 << 10;
+/// One price, on as many lines as there can be.
+const PRICE: u64 = 128;
 /// What reads all open motions.
 const MOTION: u64 = 1 << 10;
 /// What copies and hashes the record of an epoch that has as many seats as there can be.
@@ -94,6 +100,12 @@ impl Transaction {
             Self::Settle(set) => set.legs.len() as u64 * (CHANGE + venues),
             Self::Waive(_) | Self::Withhold(_) => CHANGE,
             Self::Turn(_) | Self::Once(_) => GUARD,
+            Self::Line(terms) if terms.may_open() => VALUATION,
+            Self::Line(_) | Self::RequireLines(_) | Self::AppointPoster(_) => CHANGE,
+            Self::Prices(update) => {
+                VALUATION + PRICE * (update.quotes.len() + update.remove.len()) as u64
+            }
+            Self::Pledge(_) | Self::Release(_) => PLEDGE,
             Self::InstructDated(_) => DATED_INSTRUCTION,
             Self::Instruct(_) => INSTRUCTION,
             Self::Cancel(_) => CANCELLATION,
@@ -123,7 +135,10 @@ impl Decision {
             Self::ChangeGovernors { add, remove, .. } => {
                 MOTION + (2 * add.len() + remove.len()) as u64 * SIGNATURE
             }
-            Self::SetQuotas { .. } | Self::Suspend { .. } | Self::Reinstate { .. } => 0,
+            Self::SetQuotas { .. }
+            | Self::Suspend { .. }
+            | Self::Reinstate { .. }
+            | Self::CloseOut { .. } => 0,
             // It is worked out twice: to check it, and to carry it out.
             Self::Reconfigure { change } => match change {
                 AdmitObserver { .. } => 2 * SEATS + PAIRING,

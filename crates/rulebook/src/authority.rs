@@ -3,12 +3,22 @@
 use tallyrun_protocol::{
     AccountId, AssetId,
     Outcome::{self, *},
-    PartyId, PublicKey, Role,
+    PartyId, PublicKey, Role, Timestamp,
     api::{MandateStatus, PartyStatus},
     development::MEMBERS,
 };
 
 use crate::{Place, Rulebook, need};
+
+pub(crate) struct Charge {
+    member: PartyId,
+    /// The position of its mandate.
+    at: usize,
+    /// Cash and units.
+    counted: [u64; 2],
+    /// The key of the second count, if that day has one.
+    day: Option<(u64, PartyId, PartyId)>,
+}
 
 impl Rulebook {
     pub fn member(&self, account: AccountId) -> Result<PartyId, Outcome> {
@@ -36,34 +46,41 @@ impl Rulebook {
         signed.min_by_key(|&it| self.party(it).suspended).unwrap_or(member)
     }
 
-    /// If a venue is the agent: the member, its mandate's position, and what to add to its counts.
+    /// If a venue is the agent, what to add to its mandate's counts for so much cash and so many units.
     pub(crate) fn mandate_used(
         &self,
         member: PartyId,
         agent: PartyId,
-        cash: u128,
-        units: u128,
-    ) -> Result<Option<(PartyId, usize, u64, u64)>, Outcome> {
+        amounts: [u128; 2],
+        falls_due: Timestamp,
+    ) -> Result<Option<Charge>, Outcome> {
         let mandates = &self.party(member).mandates;
         let Some(at) = mandates.iter().position(|it| it.venue == agent) else { return Ok(None) };
-        let counted = |limit: Option<u64>, used: u64, amount: u128| match limit {
-            Some(limit) => need(amount <= limit.saturating_sub(used).into(), MandateExceeded)
-                .map(|()| amount as u64),
-            None => Ok(0),
-        };
         let MandateStatus { limits, cash_today, units_today, .. } = mandates[at];
-        let cash = counted(limits.cash_per_day, cash_today, cash)?;
-        Ok(Some((member, at, cash, counted(limits.units_per_day, units_today, units)?)))
+        let day = (falls_due.day(), member, agent);
+        let due = self.registry.due.get(&day).copied();
+        let counts_by_date = self.seats().epoch().protocol >= 3
+            && (due.is_some() || falls_due.day() > self.time().day());
+        let mut counted = [0; 2];
+        for (leg, limit) in [limits.cash_per_day, limits.units_per_day].into_iter().enumerate() {
+            let Some(limit) = limit else { continue };
+            let used = [cash_today, units_today][leg].max(due.unwrap_or_default()[leg]);
+            need(amounts[leg] <= u128::from(limit.saturating_sub(used)), MandateExceeded)?;
+            counted[leg] = amounts[leg] as u64;
+        }
+        let day = (counts_by_date && counted != [0; 2]).then_some(day);
+        Ok(Some(Charge { member, at, counted, day }))
     }
 
-    pub(crate) fn charge_mandates(
-        &mut self,
-        uses: impl IntoIterator<Item = (PartyId, usize, u64, u64)>,
-    ) {
-        for (member, at, cash, units) in uses {
+    pub(crate) fn charge_mandates(&mut self, charges: impl IntoIterator<Item = Charge>) {
+        for Charge { member, at, counted: [cash, units], day } in charges {
             let mandate = &mut self.party_mut(member).mandates[at];
             mandate.cash_today += cash;
             mandate.units_today += units;
+            if let Some(day) = day {
+                let due = self.registry.due.entry(day).or_default();
+                *due = [due[0] + cash, due[1] + units];
+            }
         }
     }
 

@@ -25,7 +25,7 @@ impl Rulebook {
             let found = accounts.entry(id).or_insert_with(|| account(id)).as_ref();
             let found =
                 found.map_or((0, 0), |found| (found.available(asset), found.on_hold(asset)));
-            found != (self.balance(place), self.instructions.held(place))
+            found != (self.balance(place), self.held(place))
         };
         self.touched.iter().copied().find(is_wrong)
     }
@@ -50,6 +50,11 @@ impl Rulebook {
         for (party, growth) in self.registry.parties.iter_mut().zip(growth) {
             party.used.holdings = party.used.holdings.saturating_add_signed(growth);
         }
+    }
+
+    /// For pending instructions, and for pledges.
+    pub(crate) fn held(&self, place: Place) -> u64 {
+        self.instructions.held(place).wrapping_add(self.registry.cover.held(place))
     }
 
     pub(crate) fn is_full(&self, party: PartyId) -> bool {

@@ -15,7 +15,7 @@ impl Rulebook {
                 self.add((to, asset), amount);
             }
         };
-        let mut pending = Vec::new();
+        let (mut pending, mut pledged) = (Vec::new(), Vec::new());
         for (envelope, result) in block.executed() {
             let mut swept = result.swept.iter().copied();
             for (entry, outcome) in envelope.content().entries.iter().zip(&result.outcomes) {
@@ -31,6 +31,16 @@ impl Rulebook {
                         pay(from, to, asset, swept.next().unwrap_or(0));
                     }
                     (Outcome::Pending, Transaction::Instruct(own)) => pending.push(&**own),
+                    (Outcome::Settled, Transaction::Pledge(pledge)) => {
+                        pledged.push(((pledge.account, pledge.asset), pledge.quantity));
+                    }
+                    (Outcome::Settled, Transaction::Release(release)) => {
+                        pledged.push((
+                            (release.account, release.asset),
+                            release.quantity.wrapping_neg(),
+                        ));
+                        pay(release.account, release.to, release.asset, release.quantity);
+                    }
                     _ => {}
                 }
             }
@@ -50,6 +60,10 @@ impl Rulebook {
             self.add((posting.account, posting.asset), posting.amount as u64);
         }
 
+        pledged
+            .into_iter()
+            .filter(|&((account, _), _)| is_watched(account))
+            .for_each(|hold| self.hold(hold));
         let holds = |own: &&tallyrun_protocol::Instruction| own.hold && is_watched(own.account);
         for own in pending.into_iter().filter(holds) {
             self.booked_holds.insert(own.id());

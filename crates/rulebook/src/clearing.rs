@@ -4,9 +4,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tallyrun_protocol::{
-    Appointment, AssetId, Booking, Digest, DuePlace, Mark, NewMark, Obligation, Obligor,
+    Appointment, AssetId, Booking, Digest, DuePlace, Entry, Mark, NewMark, Obligation, Obligor,
     Outcome::{self, *},
-    PartyId, PublicKey, Reference, Role, SettlementLeg, Timestamp, TradeId, Waiver, Withholding,
+    PartyId, PublicKey, Reference, Role, SettlementLeg, Timestamp, TradeId, Transaction, Waiver,
+    Withholding,
     api::ListedObligation,
 };
 
@@ -89,8 +90,8 @@ impl Rulebook {
             }
         }
         let mut charges = Vec::new();
-        for ((member, agent), [cash, units]) in given {
-            charges.extend(self.mandate_used(member, agent, cash, units)?);
+        for ((member, agent), amounts) in given {
+            charges.extend(self.mandate_used(member, agent, amounts, settle_at)?);
         }
         self.has_room_to_get(trade, &new)?;
         let exists = self.obligations.kept.contains_key(&new.listed.obligation.id);
@@ -98,6 +99,7 @@ impl Rulebook {
             exists || agents.iter().all(|&party| self.has_room_to_keep(party)),
             InstructionsQuota,
         )?;
+        self.cover_trade(&new.listed.obligation)?;
         self.charge_mandates(charges);
         self.oblige(new);
         Ok(Matched)
@@ -148,6 +150,7 @@ impl Rulebook {
         Ok(Kept {
             listed: ListedObligation { place, obligation, low_reference, high_reference },
             sponsors,
+            renewed_until: None,
         })
     }
 
@@ -182,6 +185,7 @@ impl Rulebook {
             self.may_settle(&obligation, signers)?;
             need(obligation.due_since.is_some(), NotDue)?;
             let amounts = part_of(&obligation, leg.part.into())?;
+            need(self.rooms.survivor(&obligation).is_none(), ClosedOut)?;
             self.unfrozen(&[obligation.low.account, obligation.high.account])?;
             unstopped(&obligation)?;
             need(!obligation.low.withheld && !obligation.high.withheld, Withheld)?;
@@ -189,7 +193,9 @@ impl Rulebook {
         }
         let mut sums = BTreeMap::<Place, i128>::new();
         let mut currencies = BTreeSet::from([AssetId::CASH]);
-        for (Obligation { id, low, high, asset, currency, .. }, (quantity, cash)) in moves {
+        for (Obligation { id, low, high, asset, currency, .. }, (quantity, cash)) in
+            moves.iter().copied()
+        {
             for (side, sign) in [(low, 1), (high, -1)] {
                 need(self.obligations.take(id, side.account), ObligationTaken)?;
                 *sums.entry((side.account, asset)).or_default() -= sign * quantity;
@@ -212,7 +218,7 @@ impl Rulebook {
                 u64::try_from(i128::from(before) + sum).expect("no balance passes the supply");
             self.change(place, (before, after), None);
         }
-        Ok(())
+        self.cover_removal(&moves)
     }
 
     fn may_settle(&self, obligation: &Obligation, signers: &[PublicKey]) -> Result<(), Outcome> {
@@ -230,29 +236,52 @@ impl Rulebook {
     }
 
     /// Whether it is left `pending` shows only at the block's end.
-    pub(crate) fn waive(&mut self, waiver: Waiver, signers: &[PublicKey]) -> Result<(), Outcome> {
+    pub(crate) fn waive(
+        &mut self,
+        waiver: Waiver,
+        (group, position): (&[Entry], usize),
+        signers: &[PublicKey],
+    ) -> Result<(), Outcome> {
         let Waiver { member, obligation: id, .. } = waiver;
         let kept = **self.obligations.kept.get(&id).ok_or(UnknownObligation)?;
         let obligation = kept.listed.obligation;
         let sides = obligation.sides();
         let own = sides.iter().position(|side| side.member == member).ok_or(Unauthorized)?;
         self.authorize_alone(member, true, signers)?;
+        let survivor = self.rooms.survivor(&obligation);
+        need(survivor.is_none_or(|survivor| survivor == member), ClosedOut)?;
+        let can_end = obligation.trade.is_some() || obligation.due_since.is_some();
         let (mark, is_last) = match waiver.mark {
             NewMark::None => (Mark::None, false),
             NewMark::Stopped => (Mark::Stopped, false),
             NewMark::Waived { quantity, cash, last } => {
-                need(obligation.trade.is_some() || obligation.due_since.is_some(), NotDue)?;
+                need(can_end, NotDue)?;
                 need((quantity, cash) == (obligation.quantity, obligation.cash), BadPart)?;
                 (Mark::Waived, last)
             }
         };
-        need(sides[own].mark != mark, AlreadyMarked)?;
+        let ends_alone = survivor.is_some() && can_end && mark != Mark::None;
+        need(sides[own].mark != mark || ends_alone, AlreadyMarked)?;
         let other = sides[1 - own];
-        need(!is_last || other.member == member || other.mark != Mark::None, NotMarked)?;
+        let other_gives_up = other.member == member || self.gives_up(&obligation, other.mark);
+        need(!is_last || ends_alone || other_gives_up, NotMarked)?;
+        let is_others = |entry: &Entry| matches!(&entry.transaction, Transaction::Waive(row) if row.obligation == id && row.member != member && row.mark != NewMark::None);
+        let follows_other = mark != Mark::None && group[..position].iter().any(is_others);
+        let is_joint = follows_other || mark != Mark::None && group.iter().any(is_others);
+        let mark = if is_joint && can_end && !self.gives_up(&obligation, mark) {
+            Mark::Waived
+        } else {
+            mark
+        };
+        let takes_back = mark == Mark::None
+            || self.gives_up(&obligation, sides[own].mark) && !self.gives_up(&obligation, mark);
         let takes_room = sides[own].mark == Mark::Stopped && kept.sponsors[own] == member;
         need(!takes_room || self.has_room_to_keep(member), InstructionsQuota)?;
-        for side in sides.iter().filter(|side| side.member == member || mark == Mark::None) {
+        for side in sides.iter().filter(|side| side.member == member || takes_back) {
             need(self.obligations.take(id, side.account), ObligationTaken)?;
+        }
+        if can_end && (follows_other || is_last && !is_joint) {
+            self.cover_removal(&[(obligation, (obligation.quantity, obligation.cash))])?;
         }
         self.obligations.decided.push((self.now.2, id, Decided::Mark(member, mark)));
         Ok(())

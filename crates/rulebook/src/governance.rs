@@ -24,6 +24,7 @@ enum Subject {
     Parameters,
     Protocol,
     Clock,
+    CloseOut(PartyId, PartyId),
 }
 
 impl Rulebook {
@@ -122,6 +123,7 @@ impl Registry {
                 }
                 new_id = self.seats.reconfigure(change, are_free, now)?;
             }
+            Decision::CloseOut { defaulter, survivor } => self.close_out(defaulter, survivor)?,
             Decision::ChangeGovernors { ref add, ref remove, threshold } => {
                 self.change_governors(add, remove, threshold)?;
             }
@@ -166,6 +168,9 @@ fn subjects(decision: &Decision) -> Vec<Subject> {
         Decision::SetQuotas { party, .. } => vec![Subject::Quotas(*party)],
         Decision::Suspend { party } | Decision::Reinstate { party } => {
             vec![Subject::Standing(*party)]
+        }
+        &Decision::CloseOut { defaulter, survivor } => {
+            vec![Subject::CloseOut(defaulter, survivor), Subject::CloseOut(survivor, defaulter)]
         }
         Decision::ChangeGovernors { .. } => Vec::new(),
         Decision::Reconfigure { change } => match change {

@@ -215,6 +215,9 @@ impl Rulebook {
             }
         }
         need(self.has_room_to_keep(own.member), InstructionsQuota)?;
+        if other.is_some() && dated.is_some() {
+            self.cover_trade(&self.obligations.last_trade())?;
+        }
         self.instructions.put(Kept { pending: other.is_none(), ..new });
         Ok(match (other, dated) {
             (None, _) => Pending,

@@ -8,9 +8,11 @@ mod authority;
 mod balances;
 mod booking;
 mod clearing;
+mod cover;
 mod governance;
 mod guards;
 mod instructions;
+pub mod judge;
 mod obligations;
 mod opening;
 mod registry;
@@ -30,8 +32,8 @@ use tallyrun_protocol::{
 };
 
 use self::{
-    balances::packed, guards::Guards, instructions::Instructions, obligations::Obligations,
-    registry::Registry,
+    balances::packed, cover::Rooms, guards::Guards, instructions::Instructions,
+    obligations::Obligations, registry::Registry,
 };
 pub use self::{opening::OpeningAccount, registry::Holder, seats::Seats};
 
@@ -51,6 +53,7 @@ pub struct Rulebook {
     instructions: Instructions,
     obligations: Obligations,
     guards: Guards,
+    rooms: Rooms,
     /// Those of this block so far, each after its member.
     events: Vec<(PartyId, Event)>,
     /// Of the transaction that is running.
@@ -128,7 +131,7 @@ impl Rulebook {
         let member = self.member(id).ok()?;
         let (mut holdings, mut held) = (Vec::new(), Vec::new());
         for asset in (0..self.registry.assets.len() as u64).map(AssetId) {
-            let on_hold = self.instructions.held((id, asset));
+            let on_hold = self.held((id, asset));
             let amount = self.balance((id, asset)).wrapping_add(on_hold);
             holdings.extend((amount > 0).then_some(Holding { asset, amount }));
             held.extend((on_hold > 0).then_some(Holding { asset, amount: on_hold }));
@@ -166,11 +169,14 @@ impl Rulebook {
         self.registry.motions.retain(|_, motion| time <= motion.expiry);
         self.open_instructions();
         self.open_guards();
+        self.open_cover();
+        let mut payers = BTreeMap::new();
         let (mut results, mut first_index) = (Vec::new(), 0);
         let mut used_ids = Vec::new();
         for (envelope, payment) in envelopes.iter().zip(payments) {
             let (mut outcomes, mut created, content) = (Vec::new(), Vec::new(), envelope.content());
-            let Some(within_quota) = payment else { continue };
+            let Some((payer, within_quota)) = payment else { continue };
+            payers.insert(first_index, payer);
             let Content { entries, signers, .. } = content;
             let mut may_run = need(within_quota, WorkQuota);
             if let (true, Transaction::Turn(turn)) = (within_quota, &entries[0].transaction) {
@@ -204,7 +210,14 @@ impl Rulebook {
             first_index += content.entries.len() as u32;
         }
         self.close_instructions();
-        for index in self.close_obligations() {
+        let (waiting, openings) = self.close_obligations();
+        self.close_cover();
+        for index in openings {
+            let (_, &payer) =
+                payers.range(..=index).next_back().expect("its envelope was paid for");
+            self.pay_for_opening(payer);
+        }
+        for index in waiting {
             let result = results.iter_mut().rfind(|result| result.first_index <= index);
             let result = result.expect("the waiver has a result");
             result.outcomes[(index - result.first_index) as usize] = Pending;
@@ -245,6 +258,7 @@ impl Rulebook {
     /// Runs one transaction outside any block, so without quotas of work and without counting holdings.
     pub fn run_alone(&mut self, transaction: Transaction, signers: &[PublicKey]) -> Outcome {
         let mut outcomes = Vec::new();
+        self.open_cover();
         self.run(&[Entry::new(transaction)], signers, &mut outcomes, &mut Vec::new());
         self.log.clear();
         self.touched.clear();
@@ -284,9 +298,10 @@ impl Rulebook {
         let before = ((!is_simple).then(|| self.registry.clone()), self.log.len(), created.len());
         let (savepoint, swept) = (self.instructions.savepoint(), self.swept.len());
         let (decided, events) = (self.obligations.savepoint(), self.events.len());
+        let taken = self.rooms.savepoint();
         let start = outcomes.len();
-        for (position, entry) in group.iter().enumerate() {
-            match self.apply(entry, signers, created) {
+        for position in 0..group.len() {
+            match self.apply((group, position), signers, created) {
                 Ok(outcome) => outcomes.push(outcome),
                 Err(outcome) => {
                     before.0.into_iter().for_each(|registry| self.registry = registry);
@@ -297,6 +312,7 @@ impl Rulebook {
                     self.swept.truncate(swept);
                     self.instructions.roll_back(savepoint);
                     self.obligations.roll_back(decided);
+                    self.rooms.roll_back(taken);
                     self.events.truncate(events);
                     outcomes.truncate(start);
                     outcomes.resize(start + group.len(), LinkedFailure);

@@ -4,17 +4,20 @@ use std::collections::BTreeMap;
 
 use foldhash::{HashMap, HashSet};
 use tallyrun_protocol::{
-    AccountId, Change, Digest, DuePlace, Event, Mark, Obligation, PartyId, Posting, Timestamp,
-    What, api::ListedObligation,
+    AccountId, AssetId, Change, Digest, DuePlace, Event, Mark, Obligation, PartyId, Posting,
+    Timestamp, What, api::ListedObligation,
 };
 
 use crate::Rulebook;
+use crate::cover::{Way, debts};
 
 #[derive(Clone, Copy)]
 pub(crate) struct Kept {
     pub listed: ListedObligation,
     /// Of `low` and of `high`.
     pub sponsors: [PartyId; 2],
+    /// When it is next to lapse, once a line has kept it from that.
+    pub renewed_until: Option<Timestamp>,
 }
 
 impl Kept {
@@ -46,10 +49,14 @@ pub(crate) enum Decided {
 pub(crate) struct Obligations {
     /// As they were before the running block.
     pub kept: HashMap<Digest, Box<Kept>>,
-    /// These three follow from what is kept.
+    /// These five follow from what is kept.
     open: BTreeMap<DuePlace, Digest>,
     due: BTreeMap<DuePlace, Digest>,
     counts: HashMap<PartyId, u64>,
+    /// How many there are between each two members, the lower id first.
+    pairs: HashMap<Way, u64>,
+    /// What each member is to give to each other of each asset.
+    debts: BTreeMap<(PartyId, PartyId, AssetId), u128>,
     /// By this block's transactions, each after its index.
     pub decided: Vec<(u32, Digest, Decided)>,
     /// The sides that those have taken, by their accounts, and the same in order.
@@ -78,8 +85,42 @@ impl Obligations {
         self.counts.get(&party).copied().unwrap_or(0)
     }
 
+    /// What either of the two is to give to the other.
+    pub(crate) fn between(
+        &self,
+        (one, other): Way,
+    ) -> impl Iterator<Item = ((PartyId, PartyId, AssetId), u128)> {
+        let of =
+            |(from, to)| self.debts.range((from, to, AssetId(0))..=(from, to, AssetId(u64::MAX)));
+        [(one, other), (other, one)].into_iter().flat_map(of).map(|(&key, &amount)| (key, amount))
+    }
+
+    pub(crate) fn exist_between(&self, (one, other): Way) -> bool {
+        self.pairs.get(&(one.min(other), one.max(other))).is_some_and(|&count| count > 0)
+    }
+
+    /// The obligation of the trade that was decided just now.
+    pub(crate) fn last_trade(&self) -> Obligation {
+        let Some((.., Decided::Add(trade))) = self.decided.last() else {
+            panic!("that was no trade")
+        };
+        trade.listed.obligation
+    }
+
+    /// `times` is 1 or -1.
+    fn sum_up(&mut self, obligation: &Obligation, times: i8) {
+        let [one, other] = obligation.sides().map(|side| side.member);
+        let count = self.pairs.entry((one.min(other), one.max(other))).or_default();
+        *count = count.strict_add_signed(times.into());
+        for (key, amount) in debts(obligation, (obligation.quantity, obligation.cash)) {
+            let sum = self.debts.entry(key).or_default();
+            *sum = if times > 0 { *sum + amount } else { *sum - amount };
+        }
+    }
+
     fn remove(&mut self, id: Digest) -> Option<Box<Kept>> {
         let kept = self.kept.remove(&id)?;
+        self.sum_up(&kept.listed.obligation, -1);
         self.open.remove(&kept.listed.place);
         self.due.remove(&kept.listed.place);
         kept.counts_against()
@@ -90,6 +131,7 @@ impl Obligations {
 
     fn insert(&mut self, kept: Box<Kept>) {
         let ListedObligation { place, obligation, .. } = kept.listed;
+        self.sum_up(&obligation, 1);
         let queue = if obligation.due_since.is_some() { &mut self.due } else { &mut self.open };
         queue.insert(place, obligation.id);
         kept.counts_against()
@@ -98,40 +140,61 @@ impl Obligations {
         self.kept.insert(obligation.id, kept);
     }
 
-    fn add(&mut self, id: Digest, trade: Box<Kept>) {
-        let Some(net) = self.kept.get_mut(&id) else { return self.insert(trade) };
+    /// Says whether the trade has opened an obligation.
+    fn add(&mut self, id: Digest, trade: Box<Kept>) -> bool {
+        let Some(net) = self.kept.get_mut(&id) else {
+            self.insert(trade);
+            return true;
+        };
+        let before = net.listed.obligation;
         net.listed.obligation.quantity += trade.listed.obligation.quantity;
         net.listed.obligation.cash += trade.listed.obligation.cash;
         net.listed.obligation.trades += 1;
+        let after = net.listed.obligation;
+        self.sum_up(&before, -1);
+        self.sum_up(&after, 1);
+        false
     }
 
     fn in_turn(&self, now: Timestamp) -> Vec<Digest> {
         let obligation = |id| &self.kept[id].listed.obligation;
         let is_old = |since: Timestamp| since + 90 * Timestamp::DAY_MS <= now;
         let falling_due = self.open.values().take_while(|&id| obligation(id).settle_at <= now);
-        let lapsing =
-            self.due.values().take_while(|&id| obligation(id).due_since.is_some_and(is_old));
+        let old = self.due.values().take_while(|&id| obligation(id).due_since.is_some_and(is_old));
+        let mut lapsing =
+            Vec::from_iter(old.filter(|&id| self.kept[id].renewed_until <= Some(now)));
+        lapsing.sort_by_key(|&id| self.kept[id].renewed_until);
         falling_due.chain(lapsing).take(8_192).copied().collect()
     }
 }
 
-fn has_both_marks(obligation: &Obligation) -> bool {
-    obligation.low.mark != Mark::None && obligation.high.mark != Mark::None
-}
-
 impl Rulebook {
+    pub(crate) fn gives_up(&self, obligation: &Obligation, mark: Mark) -> bool {
+        let stops_count = obligation.trade.is_some() || self.seats().epoch().protocol < 3;
+        mark == Mark::Waived || mark == Mark::Stopped && stops_count
+    }
+
+    fn is_given_up(&self, obligation: &Obligation) -> bool {
+        let (sides, survivor) = (obligation.sides(), self.rooms.survivor(obligation));
+        sides.iter().all(|side| self.gives_up(obligation, side.mark))
+            || sides.iter().any(|side| Some(side.member) == survivor && side.mark != Mark::None)
+    }
+
     /// In the order of their places.
     pub fn obligations(&self) -> impl Iterator<Item = &ListedObligation> {
         let Obligations { kept, open, due, .. } = &self.obligations;
         due.values().chain(open.values()).map(|id| &kept[id].listed)
     }
 
-    /// Ends a block. Returns the indexes of the waivers that are left `pending`.
-    pub(crate) fn close_obligations(&mut self) -> Vec<u32> {
-        let mut pending = Vec::new();
+    /// Ends a block. Returns the indexes of the waivers that are left `pending`, and of the trades that have
+    /// opened an obligation.
+    pub(crate) fn close_obligations(&mut self) -> (Vec<u32>, Vec<u32>) {
+        let (mut pending, mut openings) = (Vec::new(), Vec::new());
         for (index, id, decided) in std::mem::take(&mut self.obligations.decided) {
             match decided {
-                Decided::Add(trade) => self.obligations.add(id, trade),
+                Decided::Add(trade) => {
+                    openings.extend(self.obligations.add(id, trade).then_some(index))
+                }
                 Decided::Move { quantity, cash } => {
                     let mut kept = self.obligations.remove(id).expect("the settlement found it");
                     kept.listed.obligation.quantity -= quantity;
@@ -157,7 +220,7 @@ impl Rulebook {
                         }
                     }
                     let can_end = obligation.trade.is_some() || obligation.due_since.is_some();
-                    let ends = can_end && has_both_marks(obligation);
+                    let ends = can_end && self.is_given_up(obligation);
                     pending.extend((!ends && mark != Mark::None).then_some(index));
                     let change = if ends { Change::Waived } else { Change::Marked };
                     self.tell(kept, Some(index), change, (0, 0));
@@ -169,8 +232,16 @@ impl Rulebook {
             let mut kept = self.obligations.remove(id).expect("it is in a queue");
             let obligation = &mut kept.listed.obligation;
             let change = match obligation.due_since {
+                Some(mut turn) if self.rooms.secures(obligation) => {
+                    while turn <= self.time() {
+                        turn = turn + 90 * Timestamp::DAY_MS;
+                    }
+                    kept.renewed_until = Some(turn);
+                    self.obligations.insert(kept);
+                    continue;
+                }
                 Some(_) => Change::Lapsed,
-                None if has_both_marks(obligation) => Change::Waived,
+                None if self.is_given_up(obligation) => Change::Waived,
                 None => {
                     obligation.due_since = Some(self.time());
                     Change::Due
@@ -181,7 +252,7 @@ impl Rulebook {
         for party in Vec::from_iter(self.obligations.counts.keys().copied()) {
             self.recount(party);
         }
-        pending
+        (pending, openings)
     }
 
     /// Gives its members the event, and puts the obligation back unless it has ended.

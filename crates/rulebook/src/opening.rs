@@ -88,6 +88,8 @@ impl Rulebook {
             next_motion: 0,
             seats: Seats::new(genesis),
             small_meters: BTreeMap::new(),
+            cover: Default::default(),
+            due: BTreeMap::new(),
         };
         Self {
             network: genesis.network(),
@@ -98,6 +100,7 @@ impl Rulebook {
             registry,
             instructions: Instructions::default(),
             obligations: Obligations::default(),
+            rooms: Default::default(),
             guards: crate::Guards::default(),
             events: Vec::new(),
             now: (genesis.time, Height(0), 0),

@@ -1,13 +1,14 @@
 //! All that is no balance, instruction or obligation. A group that fails goes back to a copy of it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use tallyrun_protocol::{
     AccountId, Appointment, Asset, Credentials, Governors, Motion, MotionId, Outcome, PartyId,
     PartyName, PublicKey, Quotas, Role, ValidatorId, api::PartyStatus,
 };
 
-use crate::{Seats, need};
+use crate::{Seats, cover::Cover, need};
 
 #[derive(Clone)]
 pub(crate) struct Registry {
@@ -25,6 +26,9 @@ pub(crate) struct Registry {
     pub seats: Seats,
     /// The work of each holder that is no party.
     pub small_meters: BTreeMap<Holder, u64>,
+    pub cover: Arc<Cover>,
+    /// The cash and the units that fall due under each mandate, by day, member and venue.
+    pub due: BTreeMap<(u64, PartyId, PartyId), [u64; 2]>,
 }
 
 /// Whose a key is, and so whose work it uses.

@@ -13,11 +13,12 @@ impl Rulebook {
     /// After a failure the caller takes back whatever was changed.
     pub(crate) fn apply(
         &mut self,
-        Entry { transaction, reference, .. }: &Entry,
+        (group, position): (&[Entry], usize),
         signers: &[PublicKey],
         created: &mut Vec<u64>,
     ) -> Result<Outcome, Outcome> {
         use Transaction::*;
+        let Entry { transaction, reference, .. } = &group[position];
         match *transaction {
             Transfer { from, to, asset, .. } | Sweep { from, to, asset } => {
                 let (sender, _, _) = (self.member(from)?, self.member(to)?, self.issuer(asset)?);
@@ -39,8 +40,9 @@ impl Rulebook {
                 self.authorize(&agents, signers)?;
                 need(!self.party(seller).suspended && !self.party(buyer).suspended, Suspended)?;
                 self.unfrozen(&[from, to])?;
-                let sold = self.mandate_used(seller, agents[0], 0, quantity.into())?;
-                let bought = self.mandate_used(buyer, agents[1], cash.into(), 0)?;
+                let sold =
+                    self.mandate_used(seller, agents[0], [0, quantity.into()], self.time())?;
+                let bought = self.mandate_used(buyer, agents[1], [cash.into(), 0], self.time())?;
                 self.debit((from, asset), quantity)?;
                 self.debit((to, AssetId::CASH), cash)?;
                 self.credit((to, asset), quantity, buyer, None)?;
@@ -55,7 +57,7 @@ impl Rulebook {
             }
             Book(ref booking) => return self.book_trade(**booking, signers),
             Settle(ref set) => self.settle_set(&set.legs, signers)?,
-            Waive(ref waiver) => self.waive(**waiver, signers)?,
+            Waive(ref waiver) => self.waive(**waiver, (group, position), signers)?,
             Withhold(ref withholding) => self.withhold(**withholding, signers)?,
             // Whether what they guard runs has been decided.
             Turn(_) | Once(_) => {}
@@ -64,6 +66,12 @@ impl Rulebook {
                 self.registry.needing_consent.remove(&account);
                 self.registry.needing_consent.extend(on.then_some(account));
             }
+            Line(ref terms) => self.set_line(**terms, signers)?,
+            RequireLines(rule) => self.require_lines(rule, signers)?,
+            AppointPoster(appointment) => self.appoint_poster(appointment, signers)?,
+            Prices(ref update) => self.post_prices(update, signers)?,
+            Pledge(ref pledge) => self.pledge(**pledge, signers)?,
+            Release(ref release) => self.release(**release, signers)?,
             Appoint(appointment) => self.appoint(appointment, signers)?,
             Cancel(ref cancellation) => self.cancel(**cancellation, signers)?,
             Issue { to, asset, quantity } => {

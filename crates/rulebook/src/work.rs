@@ -32,8 +32,8 @@ impl Rulebook {
             .for_each(|used| *used = paid_off(*used, SMALL_QUOTA));
     }
 
-    /// Nothing if the envelope is dropped, and otherwise whether it is within its payer's quota.
-    pub(crate) fn pay(&mut self, envelope: &Envelope) -> Option<bool> {
+    /// Nothing if the envelope is dropped, and otherwise its payer and whether it is within the quota.
+    pub(crate) fn pay(&mut self, envelope: &Envelope) -> Option<(Holder, bool)> {
         let content = envelope.content();
         let parameters = self.seats().epoch().parameters;
         let seen = (content.expiry, envelope.id());
@@ -48,12 +48,26 @@ impl Rulebook {
         if total.saturating_sub(quota) > lanes.saturating_add(parameters.max_uncertified_work) {
             return None;
         }
-        match payer {
-            Holder::Party(party) => self.party_mut(party).used.work_per_day = total,
-            other => drop(self.registry.small_meters.insert(other, total)),
-        }
+        self.set_work(payer, total);
         self.seen.insert(seen);
-        Some(total <= quota)
+        Some((payer, total <= quota))
+    }
+
+    /// After the block in which one of the payer's transactions has opened an obligation.
+    pub(crate) fn pay_for_opening(&mut self, payer: Holder) {
+        let (used, quota) = self.work_of(payer);
+        let has_left =
+            matches!(payer, Holder::Governor(key) if !self.governors().keys.contains(&key));
+        if self.seats().epoch().protocol >= 3 && used < quota && !has_left {
+            self.set_work(payer, used + (quota - used).min(512));
+        }
+    }
+
+    fn set_work(&mut self, payer: Holder, used: u64) {
+        match payer {
+            Holder::Party(party) => self.party_mut(party).used.work_per_day = used,
+            other => drop(self.registry.small_meters.insert(other, used)),
+        }
     }
 }
 
@@ -70,6 +84,10 @@ fn charged_for(envelope: &Envelope) -> u64 {
         Settle(set) => set.legs.len() as u64 * (256 + (signers - 1) / 2),
         Waive(_) | Withhold(_) => 256,
         Turn(_) | Once(_) => 128,
+        Line(terms) if terms.credit.is_some() && !terms.existing => 32_768,
+        Line(_) | RequireLines(_) | AppointPoster(_) => 256,
+        Prices(update) => 32_768 + 128 * (update.quotes.len() + update.remove.len()) as u64,
+        Pledge(_) | Release(_) => 512,
         Appoint(_) | RequireConsent(_) => 32,
         OpenAccount { .. } | Freeze { .. } | Unfreeze { .. } => 32,
         GrantMandate { .. } | RevokeMandate { .. } => 32,
@@ -78,9 +96,10 @@ fn charged_for(envelope: &Envelope) -> u64 {
         Withdraw { .. } | DeclareProtocol { .. } => 1_024,
         Propose { decision } | Approve { decision, .. } => match **decision {
             Decision::AdmitParty { .. } => 1_216,
-            Decision::SetQuotas { .. } | Decision::Suspend { .. } | Decision::Reinstate { .. } => {
-                1_024
-            }
+            Decision::SetQuotas { .. }
+            | Decision::Suspend { .. }
+            | Decision::Reinstate { .. }
+            | Decision::CloseOut { .. } => 1_024,
             // The rules give only a range for these.
             Decision::Reconfigure { .. } | Decision::ChangeGovernors { .. } => transaction.work(1),
         },

@@ -65,7 +65,7 @@ impl<'a> Funds<'a> {
         if !self.view.accounts.is_open(low.account)
             || !self.view.accounts.is_open(high.account)
             || largest >> 112 > 0
-            || tie.is_some() && size > u64::MAX.into()
+            || tie.is_some() && size > u128::from(u64::MAX)
         {
             return None;
         }
@@ -77,7 +77,7 @@ impl<'a> Funds<'a> {
             takes,
             gives,
         ];
-        let is_small = |flow: &Flow| flow.amount + flow.spared <= u64::MAX.into();
+        let is_small = |flow: &Flow| flow.amount + flow.spared <= u128::from(u64::MAX);
         let is_divisible = !obligation.whole
             && flows.iter().all(is_small)
             && !matches!(tie, Some(Tie::AllOrNone { .. }));

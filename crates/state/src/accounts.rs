@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tallyrun_executor::{Store, Team};
 use tallyrun_ledger::{
-    Balance, Books, HoldingChange, Kept, Overdue, Owed, Registry, Standing, TradeKey,
+    Balance, Books, HoldingChange, Kept, Overdue, Owed, Registry, Shifts, Standing, Sums, TradeKey,
 };
 use tallyrun_protocol::api::PendingSide;
 use tallyrun_protocol::record::{PER_LEAF, Record};
@@ -31,6 +31,7 @@ pub(crate) struct Accounts {
     top: merkle::Tree,
     pub instructions: Instructions,
     pub obligations: Obligations,
+    pub sums: Sums,
     pub guards: Guards,
     registry: Arc<Registry>,
     arena: Arena,
@@ -42,6 +43,7 @@ pub(crate) struct Undo {
     shards: [Vec<Overwritten>; SHARDS],
     instructions: instructions::Undo,
     obligations: obligations::Undo,
+    shifts: Vec<Shifts>,
     guards: guards::Undo,
 }
 
@@ -80,6 +82,7 @@ impl Accounts {
             top,
             instructions,
             obligations: Obligations::default(),
+            sums: Sums::default(),
             guards: Guards::default(),
             registry: Arc::new(registry),
             arena,
@@ -121,13 +124,14 @@ impl Accounts {
     }
 
     /// Returns what has been overwritten since the last call, and what has been written. The block has
-    /// added this many `seen` ids.
-    pub(crate) fn end_block(&mut self, seen: usize) -> (Undo, Changes) {
+    /// added this many `seen` ids, and found the registry as it was `earlier`.
+    pub(crate) fn end_block(&mut self, seen: usize, earlier: &Registry) -> (Undo, Changes) {
         let undo = Undo {
             count: std::mem::replace(&mut self.count_before, self.count),
             shards: self.shards.each_mut().map(Shard::take_overwritten),
             instructions: self.instructions.end_block(),
             obligations: self.obligations.end_block(),
+            shifts: self.sums.end_block(),
             guards: self.guards.end_block(),
         };
         let changes = Changes {
@@ -136,6 +140,7 @@ impl Accounts {
             instructions: undo.instructions.iter().map(|shard| shard.slots()).collect(),
             obligations: obligations::slots_of(&undo.obligations),
             guards: undo.guards.iter().map(|&(slot, _)| slot).collect(),
+            cover: self.registry.cover.changed_since(&earlier.cover),
         };
         (undo, changes)
     }
@@ -149,12 +154,14 @@ impl Accounts {
             top: _,
             instructions,
             obligations,
+            sums,
             guards,
             registry,
             arena: _,
         } = self;
         instructions.undo(before.instructions, team);
         obligations.undo(before.obligations, team);
+        sums.undo(&before.shifts, team);
         guards.undo(before.guards, team);
         let opened = before.count..*count;
         (*count, *count_before, *registry) = (before.count, before.count, earlier);
@@ -308,7 +315,17 @@ impl Books for Accounts {
         apply: impl Fn(&U, &mut Option<Owed>) -> Option<O> + Sync,
         team: Team<'_>,
     ) -> Vec<O> {
-        self.obligations.change(updates, id, apply, team)
+        let (outputs, shifts) = self.obligations.change(updates, id, apply, team);
+        self.sums.note(shifts);
+        outputs
+    }
+
+    fn sums(&self) -> &Sums {
+        &self.sums
+    }
+
+    fn sums_mut(&mut self) -> &mut Sums {
+        &mut self.sums
     }
 
     fn owed_in_turn(&self, now: Timestamp, most: usize) -> Vec<Digest> {

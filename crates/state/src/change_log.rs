@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use tallyrun_executor::Team;
-use tallyrun_protocol::Height;
+use tallyrun_protocol::{Height, PartyId};
 
 use crate::page_tree::Slot;
 use crate::shard::{SHARDS, Written};
@@ -25,6 +25,8 @@ pub(crate) struct Changes {
     pub instructions: Vec<Vec<Slot>>,
     pub obligations: Vec<Vec<Slot>>,
     pub guards: Vec<Slot>,
+    /// The members whose cover it has changed.
+    pub cover: Vec<PartyId>,
 }
 
 impl State {

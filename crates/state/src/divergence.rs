@@ -65,8 +65,10 @@ impl Divergence {
                 findings.push(format!("{parts} differ"));
             }
             if ours.summary.instructions != theirs.summary.instructions {
-                findings
-                    .push("the instructions, the obligations or the appointments differ".into());
+                findings.push(
+                    "the instructions, the obligations, the lines or the appointments differ"
+                        .into(),
+                );
             }
             if ours.summary.seen != theirs.summary.seen {
                 findings.push("the envelopes seen differ".into());
@@ -140,6 +142,9 @@ fn accounts_at(place: Place<'_>, envelopes: &[Envelope]) -> Vec<AccountId> {
         | Redeem { .. } => transaction.legs().into_iter().flat_map(Legs::accounts).collect(),
         Freeze { account } | Unfreeze { account } => vec![account],
         RequireConsent(rule) => vec![rule.account],
+        Pledge(ref pledge) => vec![pledge.account],
+        Release(ref release) => vec![release.account, release.to],
+        Line(_) | RequireLines(_) | AppointPoster(_) | Prices(_) => Vec::new(),
         Book(ref booking) => vec![booking.from, booking.to],
         InstructDated(ref side) => vec![side.instruction.account],
         Cancel(_)

@@ -8,8 +8,8 @@ mod page;
 mod shard;
 
 use itertools::Itertools;
-use tallyrun_executor::Team;
-use tallyrun_ledger::Owed;
+use tallyrun_executor::{Engine, Team};
+use tallyrun_ledger::{Owed, Position, Shifts, Sums};
 use tallyrun_protocol::{Digest, Timestamp, api::ObligationFilter};
 
 pub(crate) use self::page::{HashedPage, Lines};
@@ -72,14 +72,14 @@ impl Obligations {
         ids.for_each(|id| self.shards[shard_of(id)].prefetch_line(id));
     }
 
-    /// As [`Books::change_owed`](tallyrun_ledger::Books::change_owed).
+    /// As [`Books::change_owed`](tallyrun_ledger::Books::change_owed), with what that means for the [`Sums`].
     pub(crate) fn change<U: Sync, O: Send>(
         &mut self,
         updates: &[U],
         id: impl Fn(&U) -> &Digest + Sync,
         apply: impl Fn(&U, &mut Option<Owed>) -> Option<O> + Sync,
         team: Team<'_>,
-    ) -> Vec<O> {
+    ) -> (Vec<O>, Vec<Shifts>) {
         let pieces = team.map(team.split(updates.len(), 2 * SHARDS * STRIDE), |range| {
             let mut by_shard: [Vec<(usize, Digest)>; SHARDS] = Default::default();
             for (at, &id) in range.map(|at| (at, id(&updates[at]))) {
@@ -90,29 +90,51 @@ impl Obligations {
         let own = |shard: usize| pieces.iter().map(move |piece| &piece[shard]);
         let named = (self.shards.iter_mut().enumerate())
             .filter(|&(number, _)| own(number).any(|some| !some.is_empty()));
-        let outputs = team.map(named, |(number, shard)| {
-            let mut outputs = Vec::new();
+        let changed = team.map(named, |(number, shard)| {
+            let (mut outputs, mut shifts) = (Vec::new(), Shifts::default());
             for stride in own(number).flat_map(|some| some.chunks(STRIDE)) {
                 stride.iter().for_each(|(_, id)| shard.prefetch_entry(id));
                 stride.iter().for_each(|(_, id)| shard.prefetch_line(id));
                 for &(at, ref id) in stride {
-                    let output = shard.change(id, |line| apply(&updates[at], line));
+                    let output = shard.change(id, |line| {
+                        let before = line.as_ref().map(Position::of);
+                        let output = apply(&updates[at], line);
+                        shifts.note(before, line.as_ref().map(Position::of));
+                        output
+                    });
                     outputs.extend(output.map(|output| (at, output)));
                 }
             }
-            outputs
+            (outputs, shifts)
         });
+        let (outputs, shifts): (Vec<_>, _) = changed.into_iter().unzip();
         let in_order = outputs.into_iter().kmerge_by(|one, other| one.0 < other.0);
-        in_order.map(|(_, output)| output).collect()
+        (in_order.map(|(_, output)| output).collect(), shifts)
+    }
+
+    /// Adds them all up.
+    pub(crate) fn sums(&self) -> Sums {
+        let pages = self.shards.iter().map(|shard| shard.pages().len() as u64).sum::<u64>();
+        Sums::of(self.iter(), crate::builders(pages * 4_096).team(usize::MAX))
     }
 
     /// As [`Books::owed_in_turn`](tallyrun_ledger::Books::owed_in_turn).
     pub(crate) fn in_turn(&self, now: Timestamp, most: usize) -> Vec<Digest> {
-        let in_turn = |due| {
-            let queue = self.list(ObligationFilter { due: Some(due), ..Default::default() });
-            queue.take_while(|owed| owed.next_turn() <= now)
-        };
-        in_turn(false).chain(in_turn(true)).take(most).map(|owed| owed.id).collect()
+        let has_turn = |owed: &&Owed| owed.next_turn() <= now;
+        let open = self.list(ObligationFilter { due: Some(false), ..Default::default() });
+        let due = self
+            .shards
+            .iter()
+            .map(Shard::never_renewed)
+            .kmerge_by(|one, other| one.place < other.place);
+        let turn = |owed: &Owed| (owed.next_turn(), owed.place);
+        let renewed =
+            self.shards.iter().map(Shard::renewed).kmerge_by(|one, other| turn(one) < turn(other));
+        let in_turn = open
+            .take_while(has_turn)
+            .chain(due.take_while(has_turn))
+            .chain(renewed.take_while(has_turn));
+        in_turn.take(most).map(|owed| owed.id).collect()
     }
 
     /// In the order of their places.

@@ -61,7 +61,7 @@ pub struct Tally {
 
 impl Tally {
     /// The page as far as enough votes reach, if they agree on every entry of it.
-    pub fn count<K: Copy + Ord, T: Copy + PartialEq>(
+    pub fn count<K: Copy + Ord, T: Clone + PartialEq>(
         self,
         votes: &[Vote<K, T>],
     ) -> Option<Page<K, T>> {
@@ -75,7 +75,7 @@ impl Tally {
             let words = Vec::from_iter(reaching(Some(key)).map(|vote| (vote, vote.page.get(key))));
             let saying = |word| words.iter().filter(move |it| it.1 == word).map(|it| it.0);
             let agreed = words.iter().map(|it| it.1).find(|&word| self.is_met_by(saying(word)))?;
-            entries.extend(agreed.map(|&entry| (key, entry)));
+            entries.extend(agreed.map(|entry| (key, entry.clone())));
         }
         // Liars could otherwise make a read creep, by full pages of inventions that span next to nothing.
         let is_progress = furthest.end.is_none() || 2 * entries.len() >= furthest.entries.len();

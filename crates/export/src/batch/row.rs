@@ -221,7 +221,13 @@ impl Row<'_> {
             | Turn(_)
             | Once(_)
             | Withhold(_)
-            | RequireConsent(_) => Description::default(),
+            | RequireConsent(_)
+            | Line(_)
+            | RequireLines(_)
+            | AppointPoster(_)
+            | Prices(_)
+            | Pledge(_)
+            | Release(_) => Description::default(),
         }
     }
 

@@ -81,6 +81,12 @@ impl Upkeep {
             | Transaction::Turn(_)
             | Transaction::Once(_)
             | Transaction::Withhold(_)
+            | Transaction::Line(_)
+            | Transaction::RequireLines(_)
+            | Transaction::AppointPoster(_)
+            | Transaction::Prices(_)
+            | Transaction::Pledge(_)
+            | Transaction::Release(_)
             | Transaction::InstructDated(_) => {}
         }
     }
@@ -96,7 +102,9 @@ impl Upkeep {
                 self.set(("parties", "suspended", "boolean"), party.0, suspended);
             }
             // The view `governance` shows these.
-            Decision::Reconfigure { .. } | Decision::ChangeGovernors { .. } => {}
+            Decision::Reconfigure { .. }
+            | Decision::ChangeGovernors { .. }
+            | Decision::CloseOut { .. } => {}
             Decision::SetQuotas { party, quotas } => {
                 for (column, quota) in quota_columns(quotas) {
                     self.set(("parties", column, "numeric"), party.0, quota);

@@ -17,7 +17,7 @@ use tallyrun_protocol::{
 };
 use tallyrun_state::State;
 
-use super::{Case, thread_time};
+use super::{Case, lines, thread_time};
 
 pub(super) const START: Timestamp = Timestamp(1_800_000_000_000);
 /// The instructions of a case expire in the block after its own, whose time then counts too.
@@ -90,15 +90,23 @@ impl Load {
 
 impl Bench {
     pub fn new(accounts: u64) -> Result<Self> {
-        Self::build(accounts, true)
+        Self::build(accounts, true, |_| {})
+    }
+
+    /// With a clearing house that has all the lines and prices that it can. Each line has obligations in `depth`
+    /// securities, of which one update can price 1,024.
+    pub fn with_lines(accounts: u64, depth: u64) -> Result<Self> {
+        let mut bench = Self::build(accounts, true, lines::admit_debtors)?;
+        bench.open_lines(depth)?;
+        Ok(bench)
     }
 
     /// The second account of each pair at the brink has never had a tree, so a payment to it builds one.
     pub fn before_first_trees(accounts: u64) -> Result<Self> {
-        Self::build(accounts, false)
+        Self::build(accounts, false, |_| {})
     }
 
-    fn build(accounts: u64, with_trees: bool) -> Result<Self> {
+    fn build(accounts: u64, with_trees: bool, adapt: fn(&mut Genesis)) -> Result<Self> {
         // One seat is left for a newcomer.
         let mut genesis = development::genesis(Genesis::MAX_VALIDATORS as u16 - 1, accounts, START);
         for validator in &mut genesis.validators {
@@ -124,6 +132,7 @@ impl Bench {
             let symbol = format!("A{id}").parse().expect("a valid symbol");
             genesis.assets.push(Asset { symbol, decimals: 0, issuer: ISSUER });
         }
+        adapt(&mut genesis);
         let committee = Committee::new(&genesis)?;
         let mut bench = Self {
             network: committee.network(),
@@ -193,6 +202,31 @@ impl Bench {
         let executed = self.state.execute(&self.block(START), &[], [&envelope], &self.executor);
         ensure!(executed.results[0].outcomes.iter().all(|outcome| !outcome.is_failure()));
         Ok(())
+    }
+
+    /// One block of transactions after their signers, in as many envelopes as they need.
+    pub(super) fn prepare_all(
+        &mut self,
+        all: impl IntoIterator<Item = (SecretKey, Vec<Transaction>)>,
+    ) -> Result<()> {
+        let mut envelopes = Vec::new();
+        for (key, transactions) in all {
+            let most_work = transactions.iter().map(|transaction| transaction.work(1)).max();
+            let fitting = (Envelope::MAX_WORK - 1_000) / most_work.unwrap_or(1).max(64);
+            for some in transactions.chunks(fitting as usize) {
+                let entries = some.iter().cloned().map(Entry::new).collect();
+                envelopes.push(Envelope::sign(self.network, VALID_UNTIL, 0, entries, &[&key])?);
+            }
+        }
+        let executed = self.state.execute(&self.block(START + 1), &[], &envelopes, &self.executor);
+        let mut outcomes = executed.results.iter().flat_map(|result| &result.outcomes);
+        let failure = outcomes.find(|outcome| outcome.is_failure());
+        ensure!(failure.is_none(), "the bench could not be prepared: {failure:?}");
+        Ok(())
+    }
+
+    pub(super) fn first_debtor_account(&self) -> u64 {
+        self.accounts + 2 * BRINK_PAIRS
     }
 
     fn block(&self, time: Timestamp) -> Block {

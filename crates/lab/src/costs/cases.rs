@@ -1,6 +1,7 @@
 //! The costliest envelopes that we know of, for every kind of transaction.
 
 mod clearing;
+mod cover;
 
 use clap::ValueEnum;
 use tallyrun_protocol::{
@@ -13,6 +14,7 @@ use tallyrun_protocol::{
 use super::{
     Bench,
     bench::{BRINK_PAIRS, DEEP_ASSET, GOVERNORS, LAST_VENUE, VALID_UNTIL, governor},
+    lines,
 };
 
 const MEMBER: PartyId = PartyId(1);
@@ -48,6 +50,14 @@ pub enum Kind {
     Turn,
     Once,
     RequireConsent,
+    Line,
+    RequireLines,
+    AppointPoster,
+    Prices,
+    Pledge,
+    Release,
+    CloseOut,
+    BookOnLine,
     OpenAccount,
     Freeze,
     Unfreeze,
@@ -85,6 +95,7 @@ impl Kind {
             Transaction::Instruct(_) => Self::Instruct,
             Transaction::Cancel(_) => Self::Cancel,
             Transaction::InstructDated(_) => Self::InstructDated,
+            Transaction::Book(trade) if trade.to.0 == lines::HOUSE.0 => Self::BookOnLine,
             Transaction::Book(_) => Self::Book,
             Transaction::Settle(_) => Self::Settle,
             Transaction::Waive(_) => Self::Waive,
@@ -93,6 +104,12 @@ impl Kind {
             Transaction::Turn(_) => Self::Turn,
             Transaction::Once(_) => Self::Once,
             Transaction::RequireConsent(_) => Self::RequireConsent,
+            Transaction::Line(_) => Self::Line,
+            Transaction::RequireLines(_) => Self::RequireLines,
+            Transaction::AppointPoster(_) => Self::AppointPoster,
+            Transaction::Prices(_) => Self::Prices,
+            Transaction::Pledge(_) => Self::Pledge,
+            Transaction::Release(_) => Self::Release,
             Transaction::OpenAccount { .. } => Self::OpenAccount,
             Transaction::Freeze { .. } => Self::Freeze,
             Transaction::Unfreeze { .. } => Self::Unfreeze,
@@ -112,6 +129,7 @@ impl Kind {
                 Decision::SetQuotas { .. } => Self::SetQuotas,
                 Decision::Suspend { .. } => Self::Suspend,
                 Decision::Reinstate { .. } => Self::Reinstate,
+                Decision::CloseOut { .. } => Self::CloseOut,
                 Decision::ChangeGovernors { .. } => Self::ChangeGovernors,
                 Decision::Reconfigure { change } => match change {
                     Reconfiguration::AdmitObserver { .. } => Self::AdmitObserver,
@@ -126,6 +144,15 @@ impl Kind {
                 },
             },
         }
+    }
+
+    /// Whether its cases are for a bench [with lines](Bench::with_lines).
+    pub fn needs_lines(self) -> bool {
+        use Kind::*;
+        matches!(
+            self,
+            Line | RequireLines | AppointPoster | Prices | Pledge | Release | CloseOut | BookOnLine
+        )
     }
 
     pub fn cases(self, bench: &Bench) -> Vec<Case> {
@@ -315,6 +342,16 @@ impl Kind {
             | Self::Waive
             | Self::Withhold
             | Self::Appoint => clearing::cases(self, case),
+            Self::Line
+            | Self::RequireLines
+            | Self::AppointPoster
+            | Self::Prices
+            | Self::Pledge
+            | Self::Release
+            | Self::BookOnLine => cover::cases(self, bench, case),
+            Self::CloseOut => {
+                decided(Decision::CloseOut { defaulter: lines::debtor(0), survivor: lines::HOUSE })
+            }
             Self::Turn => {
                 let first = Box::new(|_, any: u64| {
                     let name = any.to_string().parse().expect("a valid name");

@@ -6,13 +6,14 @@
 
 mod bench;
 mod cases;
+mod lines;
 
 use std::{fs, path::PathBuf, time::Duration};
 
 use anyhow::Result;
 use clap::{Args, ValueEnum};
 use rustix::time::{ClockId, clock_gettime};
-use tallyrun_protocol::BatchBody;
+use tallyrun_protocol::{BatchBody, PriceUpdate};
 
 pub use bench::{Bench, Load};
 pub use cases::{Case, Kind};
@@ -48,13 +49,17 @@ pub fn thread_time(job: impl FnOnce()) -> Duration {
 /// Prints a table, and returns whether every case kept within the bound.
 pub fn run(options: &Options) -> Result<bool> {
     let mut bench = Bench::new(options.accounts)?;
-    let mut cases = Vec::new();
+    let (mut cases, mut on_lines) = (Vec::new(), Vec::new());
     for path in &options.inputs {
         cases.extend(Case::from_bytes(&path.display().to_string(), &fs::read(path)?));
     }
     if options.inputs.is_empty() {
-        cases.extend(Kind::value_variants().iter().flat_map(|kind| kind.cases(&bench)));
+        for kind in Kind::value_variants() {
+            let list = if kind.needs_lines() { &mut on_lines } else { &mut cases };
+            list.extend(kind.cases(&bench));
+        }
     }
+    on_lines.retain(|case| case.name.contains(&options.only));
     cases.retain(|case| case.name.contains(&options.only));
     if let Some(folder) = &options.write_inputs {
         fs::create_dir_all(folder)?;
@@ -67,11 +72,23 @@ pub fn run(options: &Options) -> Result<bool> {
         "| Case | Work of each | Checking, ns a unit | Executing, ns a unit | Times the yardstick |"
     );
     println!("|---|---|---|---|---|");
+    cases.insert(0, Case::yardstick());
+    let mut worst = print_rows(&mut bench, &cases, options.rounds);
+    if !on_lines.is_empty() {
+        let mut bench = Bench::with_lines(options.accounts, PriceUpdate::MAX_ASSETS as u64)?;
+        worst = worst.max(print_rows(&mut bench, &on_lines, options.rounds));
+    }
+    println!("\nThe worst case takes {worst:.2} times as long as the yardstick.");
+    Ok(worst <= MOST_TIMES_THE_YARDSTICK)
+}
+
+/// Returns how many times the yardstick the worst of them takes.
+fn print_rows(bench: &mut Bench, cases: &[Case], rounds: u64) -> f64 {
     let (yardstick, mut worst) = (Case::yardstick(), 0.0_f64);
-    for case in [&yardstick].into_iter().chain(&cases) {
+    for case in cases {
         // In turns with the yardstick, so that a busy machine slows both alike.
-        let mut rounds = Vec::from_iter((0..options.rounds).map(|_| {
-            let (standard, timing) = (time(&mut bench, &yardstick), time(&mut bench, case));
+        let mut rounds = Vec::from_iter((0..rounds).map(|_| {
+            let (standard, timing) = (time(bench, &yardstick), time(bench, case));
             (timing.total() / standard.total(), timing)
         }));
         rounds.sort_by(|one, other| one.0.total_cmp(&other.0));
@@ -82,8 +99,7 @@ pub fn run(options: &Options) -> Result<bool> {
         );
         worst = worst.max(ratio);
     }
-    println!("\nThe worst case takes {worst:.2} times as long as the yardstick.");
-    Ok(worst <= MOST_TIMES_THE_YARDSTICK)
+    worst
 }
 
 /// Times are in nanoseconds for each unit of work.

@@ -8,6 +8,7 @@ use tallyrun_protocol::{
 };
 
 use super::OwingSide;
+use crate::cover::rooms;
 use crate::mandate::Grant;
 use crate::movement::{Failure, require};
 use crate::{Books, Registry};
@@ -73,8 +74,8 @@ impl<'a> Prepared<'a> {
         let mut places = Ok(());
         for (side, (member, venue, gives, gets)) in sides.into_iter().enumerate() {
             let sponsor = venue.map_or(member, |(venue, _)| venue);
-            if let Some((_, grant)) = venue {
-                limits[side] = grant.left_to_book(gives, gets)?;
+            if let Some((venue, grant)) = venue {
+                limits[side] = grant.limit_to_book([member, venue], gives, gets)?;
             }
             if self.target == Target::New {
                 holdings = holdings.and(require_room_to_get(registry, member, gets));
@@ -84,11 +85,12 @@ impl<'a> Prepared<'a> {
             }
         }
         for (limit, amount) in limits.into_iter().zip([quantity, cash]) {
-            if let Some(left) = limit {
-                view.debit(left, amount, Failure { position, outcome: Outcome::MandateExceeded });
+            if let Some(limit) = limit {
+                limit.charge(view, (amount, Some(settle_at)), position);
             }
         }
-        holdings.and(places)
+        holdings.and(places)?;
+        rooms::admit_trade(view, (self.booking, [from.member, to.member]), position)
     }
 
     /// The seller's and the buyer's, once it has run and if its target was new.

@@ -8,8 +8,11 @@ use tallyrun_protocol::{
     Timestamp, TradeId, api::ListedObligation,
 };
 
+use crate::cover;
+
 /// An [`Obligation`] in less memory, with its place and its sponsors. All ids that exist fit 32 bits.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "OwedBytes", from = "OwedBytes")]
 pub struct Owed {
     pub id: Digest,
     pub place: DuePlace,
@@ -23,6 +26,55 @@ pub struct Owed {
     pub due_since: Option<Timestamp>,
     /// Absent in a net.
     pub own: Option<Arc<OwnTerms>>,
+    /// How many periods of 90 days a line has kept it from lapsing.
+    pub renewals: u32,
+}
+
+/// An obligation as a snapshot has it. Until it is renewed, these are the bytes of protocol 2.
+type OwedBytes =
+    (Digest, DuePlace, [OwingSide; 2], [u32; 2], Timestamp, Amounts, u64, Option<Timestamp>, Rest);
+
+#[derive(Serialize, Deserialize)]
+enum Rest {
+    Net,
+    Own(Arc<OwnTerms>),
+    Renewed(u32, Option<Arc<OwnTerms>>),
+}
+
+impl From<Owed> for OwedBytes {
+    #[inline]
+    fn from(owed: Owed) -> Self {
+        let Owed {
+            id,
+            place,
+            sides,
+            assets,
+            settle_at,
+            remaining,
+            trades,
+            due_since,
+            own,
+            renewals,
+        } = owed;
+        let rest = match renewals {
+            0 => own.map_or(Rest::Net, Rest::Own),
+            _ => Rest::Renewed(renewals, own),
+        };
+        (id, place, sides, assets, settle_at, remaining, trades, due_since, rest)
+    }
+}
+
+impl From<OwedBytes> for Owed {
+    #[inline]
+    fn from(bytes: OwedBytes) -> Self {
+        let (id, place, sides, assets, settle_at, remaining, trades, due_since, rest) = bytes;
+        let (renewals, own) = match rest {
+            Rest::Net => (0, None),
+            Rest::Own(own) => (0, Some(own)),
+            Rest::Renewed(renewals, own) => (renewals, own),
+        };
+        Self { id, place, sides, assets, settle_at, remaining, trades, due_since, own, renewals }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -109,7 +161,13 @@ impl Owed {
 
     /// The time from which it is to fall due or, once it has, to lapse.
     pub fn next_turn(&self) -> Timestamp {
-        self.due_since.map_or(self.place.time, |since| since + Obligation::LAPSE_MS)
+        let periods = u64::from(self.renewals) + 1;
+        self.due_since.map_or(self.place.time, |since| since + periods * Obligation::LAPSE_MS)
+    }
+
+    #[inline]
+    pub(crate) fn members(&self) -> [PartyId; 2] {
+        self.sides.map(|side| PartyId(side.member.into()))
     }
 
     pub(crate) fn references(&self) -> [Reference; 2] {
@@ -125,8 +183,21 @@ impl Owed {
         self.sides.iter().any(|side| side.mark == Mark::Stopped)
     }
 
-    pub(crate) fn has_both_marks(&self) -> bool {
-        self.sides.iter().all(|side| side.mark != Mark::None)
+    /// Whether this mark counts towards its end. From protocol 3 on, a stop gives up nothing of a net, which
+    /// may have honest trades beside a thief's.
+    pub(crate) fn is_given_up_by(&self, mark: Mark, protocol: u32) -> bool {
+        match mark {
+            Mark::None => false,
+            Mark::Waived => true,
+            Mark::Stopped => self.own.is_some() || protocol < cover::PROTOCOL,
+        }
+    }
+
+    /// Whether its marks end it, as soon as no trade can be added to it.
+    pub(crate) fn is_given_up(&self, survivor: Option<PartyId>, protocol: u32) -> bool {
+        let is_survivors = |side: &OwingSide| Some(side.obligor().member) == survivor;
+        self.sides.iter().all(|side| self.is_given_up_by(side.mark, protocol))
+            || self.sides.iter().any(|side| is_survivors(side) && side.mark != Mark::None)
     }
 
     /// Trades can still be added to it, so its id must not come free.

@@ -7,12 +7,13 @@ use tallyrun_executor::{Engine, Team};
 use tallyrun_protocol::api::PendingSide;
 use tallyrun_protocol::{
     Amounts, AssetId, Booking, Change, Dated, Digest, DuePlace, Event, Height, Instruction, Mark,
-    Obligation, Obligor, PartyId, Posting, Side, Timestamp, Waiver, What, Withholding,
+    Obligation, Obligor, PartyId, Posting, Side, Timestamp, What, Withholding,
 };
 
-use super::{Clearing, Owed, OwingSide, OwnTerms, Prepared, Step, book};
-use crate::Books;
+use super::{Clearing, Owed, OwingSide, OwnTerms, Prepared, Step, book, waive};
+use crate::cover::Pair;
 use crate::notices::Notices;
+use crate::{Books, Cover};
 
 /// One change to one obligation.
 pub(crate) struct Update<'a> {
@@ -26,10 +27,9 @@ enum Action<'a> {
     /// With what it would be if it were new.
     Match(Box<Owed>),
     Settle(&'a Digest, &'a Amounts),
-    /// With whether a waiver that replaces a stop leaves the side withheld, as it does from protocol 3 on.
-    Mark(&'a Waiver, bool),
+    Mark(&'a waive::Prepared<'a>),
     Withhold(&'a Withholding),
-    /// It falls due, or lapses.
+    /// It falls due, lapses or is renewed.
     Turn(&'a Digest),
 }
 
@@ -41,18 +41,35 @@ struct Effect {
     events: Vec<(PartyId, Event)>,
     /// The index of a waiver that has set a mark, and left the obligation standing.
     pending: Option<u32>,
+    /// That of a transaction which has opened it.
+    opening: Option<u32>,
 }
 
-/// Records the steps that did not fail, and the `matches` of dated instructions. Returns the waivers whose
-/// outcome is `pending`.
+/// What an update needs to know of its block.
+struct Context {
+    height: Height,
+    now: Timestamp,
+    protocol: u32,
+    /// As it was before the block.
+    cover: Cover,
+}
+
+/// What a block's steps have come to.
+pub(crate) struct Recorded<'a> {
+    /// The waivers whose outcome is `pending`.
+    pub waiting: Vec<Step<'a>>,
+    /// The index of each transaction that has opened an obligation.
+    pub openings: Vec<u32>,
+}
+
+/// Records the steps that did not fail, and the `matches` of dated instructions.
 pub(crate) fn record<'a>(
     books: &mut impl Books,
     (clearing, height): (&'a Clearing<'a>, Height),
     (succeeded, matches): (impl Fn(usize) -> bool, Vec<Update<'a>>),
     notices: &mut Notices,
     team: Team<'_>,
-) -> Vec<Step<'a>> {
-    let withholds = books.registry().epoch().protocol >= 3;
+) -> Recorded<'a> {
     let mut updates = matches;
     updates.reserve(clearing.steps.len());
     let steps = clearing.steps.iter().zip(&clearing.prepared);
@@ -60,7 +77,7 @@ pub(crate) fn record<'a>(
         let update = |action| Update { index: Some(step.index), action };
         match prepared {
             Prepared::Book(book) => updates.push(update(Action::Book(book))),
-            Prepared::Waive(waive) => updates.push(update(Action::Mark(waive.waiver, withholds))),
+            Prepared::Waive(waive) => updates.push(update(Action::Mark(waive))),
             Prepared::Withhold(step) => updates.push(update(Action::Withhold(step.withholding))),
             Prepared::Settle(settle) => updates.extend(settle.legs.iter().map(|leg| {
                 update(Action::Settle(&leg.id, leg.moves.as_ref().expect("the step did not fail")))
@@ -68,12 +85,12 @@ pub(crate) fn record<'a>(
         }
     }
     updates.sort_by_key(|update| update.index);
-    let pending = apply(books, &updates, (height, clearing.now), notices, team);
+    let (pending, openings) = apply(books, &updates, (height, clearing.now), notices, team);
     let step = |index: u32| clearing.steps[clearing.positions[index as usize] as usize];
-    pending.into_iter().map(step).collect()
+    Recorded { waiting: pending.into_iter().map(step).collect(), openings }
 }
 
-/// Returns how many have fallen due or lapsed.
+/// Returns how many have had their turn.
 pub(crate) fn take_turns(
     books: &mut impl Books,
     (height, now): (Height, Timestamp),
@@ -87,21 +104,26 @@ pub(crate) fn take_turns(
     ids.len()
 }
 
+/// Returns the indexes of the waivers that are left pending, and those of the openings.
 fn apply(
     books: &mut impl Books,
     updates: &[Update<'_>],
-    block: (Height, Timestamp),
+    (height, now): (Height, Timestamp),
     notices: &mut Notices,
     team: Team<'_>,
-) -> Vec<u32> {
-    let apply_one = |update: &Update<'_>, slot: &mut Option<Owed>| update.apply(slot, block);
-    let mut pending = Vec::new();
+) -> (Vec<u32>, Vec<u32>) {
+    let registry = books.registry();
+    let (protocol, cover) = (registry.epoch().protocol, registry.running.before.clone());
+    let block = Context { height, now, protocol, cover };
+    let apply_one = |update: &Update<'_>, slot: &mut Option<Owed>| update.apply(slot, &block);
+    let (mut pending, mut openings) = (Vec::new(), Vec::new());
     for effect in books.change_owed(updates, Update::id, apply_one, team) {
         books.registry_mut().recount_obligation(effect.counted_before, effect.counted_after);
         effect.events.into_iter().for_each(|(member, event)| notices.of(member).tell(event));
         pending.extend(effect.pending);
+        openings.extend(effect.opening);
     }
-    pending
+    (pending, openings)
 }
 
 impl Update<'_> {
@@ -139,19 +161,22 @@ impl Update<'_> {
         match &self.action {
             Action::Book(book) => &book.net,
             Action::Match(new) => &new.id,
-            Action::Mark(waiver, _) => &waiver.obligation,
+            Action::Mark(waive) => &waive.waiver.obligation,
             Action::Withhold(withholding) => &withholding.obligation,
             Action::Settle(id, _) | Action::Turn(id) => id,
         }
     }
 
     #[inline]
-    fn apply(&self, slot: &mut Option<Owed>, (height, now): (Height, Timestamp)) -> Option<Effect> {
+    fn apply(&self, slot: &mut Option<Owed>, block: &Context) -> Option<Effect> {
+        let Context { height, now, protocol, ref cover } = *block;
         let Some(owed) = slot else {
             let counted_after = slot.insert(self.opened(height, now)?).counts_against();
-            return Some(Effect { counted_after, ..Effect::default() });
+            return Some(Effect { counted_after, opening: self.index, ..Effect::default() });
         };
         let mut effect = Effect { counted_before: owed.counts_against(), ..Effect::default() };
+        let is_given_up =
+            |owed: &Owed| owed.is_given_up(cover.survivor(Pair::of(owed.members())), protocol);
         let mut moved = Amounts::default();
         let change = match self.action {
             Action::Book(book) => return add(owed, book.booking.amounts()),
@@ -167,23 +192,29 @@ impl Update<'_> {
                 own.for_each(|side| side.withheld = on);
                 Change::Marked
             }
-            Action::Mark(&Waiver { member, mark, .. }, withholds) => {
-                let mark = Mark::from(mark);
+            Action::Mark(waive) => {
+                let (member, mark) = (waive.waiver.member, waive.recorded_mark());
                 for side in owed.sides.iter_mut().filter(|side| side.obligor().member == member) {
                     side.withheld |=
-                        withholds && (side.mark, mark) == (Mark::Stopped, Mark::Waived);
+                        protocol >= 3 && (side.mark, mark) == (Mark::Stopped, Mark::Waived);
                     side.mark = mark;
                 }
-                let ends = owed.has_both_marks() && !owed.is_open_net();
+                let ends = is_given_up(owed) && !owed.is_open_net();
                 effect.pending = self.index.filter(|_| !ends && mark != Mark::None);
                 if ends { Change::Waived } else { Change::Marked }
             }
-            Action::Turn(_) if owed.due_since.is_some() => Change::Lapsed,
-            Action::Turn(_) if owed.has_both_marks() => Change::Waived,
-            Action::Turn(_) => {
-                owed.due_since = Some(now);
-                Change::Due
-            }
+            Action::Turn(_) => match owed.due_since {
+                Some(since) if cover.secures(Pair::of(owed.members())) => {
+                    owed.renewals = (now.since(since) / Obligation::LAPSE_MS) as u32;
+                    return None;
+                }
+                Some(_) => Change::Lapsed,
+                None if is_given_up(owed) => Change::Waived,
+                None => {
+                    owed.due_since = Some(now);
+                    Change::Due
+                }
+            },
         };
         let obligation = owed.obligation();
         effect.events = events(self.index, (change, obligation), moved, owed);
@@ -203,7 +234,7 @@ impl Update<'_> {
                 Some(open(book.net, book.booking, book.sides(), opening))
             }
             Action::Match(new) => Some((**new).clone()),
-            Action::Mark(..) | Action::Withhold(_) => None,
+            Action::Mark(_) | Action::Withhold(_) => None,
             Action::Settle(..) | Action::Turn(_) => unreachable!("nothing else has named it"),
         }
     }
@@ -221,6 +252,7 @@ fn open(id: Digest, trade: &Booking, sides: [OwingSide; 2], opening: DuePlace) -
         trades: 1,
         due_since: None,
         own: None,
+        renewals: 0,
     }
 }
 

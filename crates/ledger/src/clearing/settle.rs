@@ -6,6 +6,8 @@ use tallyrun_protocol::{
 };
 
 use super::{Contested, OwingSide, STRIDE};
+use crate::cover::Pair;
+use crate::cover::rooms::{self, Take};
 use crate::mandate::Grant;
 use crate::movement::{Failure, require};
 use crate::{Balance, Books, Registry};
@@ -16,12 +18,15 @@ pub(super) struct Prepared {
     all_exist: bool,
     /// Those that are not zero: the debits of securities, the debits of cash, and then the credits.
     sums: Vec<Sum>,
+    /// What all legs together take from each line.
+    pub takes: Vec<Take>,
 }
 
 pub(super) struct Leg {
     pub id: Digest,
     sides: [OwingSide; 2],
     is_net: bool,
+    is_closed_out: bool,
     /// Or why it cannot move.
     pub moves: Result<Amounts, Outcome>,
 }
@@ -39,6 +44,7 @@ impl Prepared {
         let mut legs = Vec::with_capacity(set.legs.len());
         let mut sums = Vec::with_capacity(4 * set.legs.len());
         let mut currencies = vec![AssetId::CASH.0 as u32];
+        let (running, mut takes) = (&books.registry().running, Vec::new());
         for (at, leg) in set.legs.iter().enumerate() {
             if at.is_multiple_of(STRIDE) {
                 books.prefetch_owed(set.legs[at..].iter().take(STRIDE).map(|leg| &leg.obligation));
@@ -46,8 +52,11 @@ impl Prepared {
             let Some(owed) = books.find_owed(&leg.obligation) else { break };
             let moves = require(owed.due_since.is_some(), Outcome::NotDue)
                 .and(owed.remaining.part(leg.part, owed.is_whole()).ok_or(Outcome::BadPart));
-            legs.push(Leg { id: owed.id, sides: owed.sides, is_net: owed.own.is_none(), moves });
+            let is_closed_out = running.before.survivor(Pair::of(owed.members())).is_some();
+            let is_net = owed.own.is_none();
+            legs.push(Leg { id: owed.id, sides: owed.sides, is_net, is_closed_out, moves });
             let moves = moves.unwrap_or_default();
+            takes.extend(running.takes(owed.members(), owed.assets, moves));
             currencies.extend((moves.cash != 0).then_some(owed.assets[1]));
             sums.extend(moves.gains().map(|(side, asset, gain)| {
                 let Obligor { account, member, .. } = owed.sides[side].obligor();
@@ -67,7 +76,8 @@ impl Prepared {
             sum.is_cash = currencies.binary_search(&sum.balance.asset()).is_ok();
         }
         sums.sort_by_key(|sum| (sum.gain > 0, sum.is_cash));
-        Self { all_exist: legs.len() == set.legs.len(), legs, sums }
+        Take::merge(&mut takes);
+        Self { all_exist: legs.len() == set.legs.len(), legs, sums, takes }
     }
 
     pub(super) fn run<B: Books>(
@@ -97,7 +107,7 @@ impl Prepared {
             }
             view.credit(balance, amount);
         }
-        Ok(())
+        rooms::take(view, &self.takes, position)
     }
 }
 
@@ -105,6 +115,7 @@ impl Leg {
     fn check(&self, books: &impl Books, signers: &[PublicKey]) -> Result<(), Outcome> {
         self.consent(books.registry(), signers)?;
         self.moves?;
+        require(!self.is_closed_out, Outcome::ClosedOut)?;
         let is_frozen = |side: &Obligor| {
             side.mark == Mark::Stopped
                 || books.standing(side.account).is_some_and(|account| account.frozen)

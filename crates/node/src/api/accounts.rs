@@ -72,7 +72,7 @@ pub(crate) async fn guard(
 
 /// Reads from the latest state that commits, then waits until that state is certified. `read` also
 /// returns how many bytes it has taken.
-async fn certified<T: Send + 'static>(
+pub(super) async fn certified<T: Send + 'static>(
     caller: &Caller,
     Params { min_height, timeout_ms }: Params,
     read: impl Fn(&State) -> (T, usize) + Copy + Send + 'static,

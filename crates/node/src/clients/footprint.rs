@@ -24,7 +24,13 @@ fn of_entry(entry: &Entry) -> usize {
         Withhold(withholding) => size_of_val(&**withholding),
         Turn(turn) => size_of_val(&**turn) + of_list(&turn.note.0),
         Once(once) => size_of_val(&**once),
-        RequireConsent(_) => 0,
+        RequireConsent(_) | RequireLines(_) | AppointPoster(_) => 0,
+        Line(terms) => size_of_val(&**terms),
+        Prices(update) => {
+            size_of_val(&**update) + of_list(&update.quotes) + of_list(&update.remove)
+        }
+        Pledge(pledge) => size_of_val(&**pledge),
+        Release(release) => size_of_val(&**release),
         Settle(set) => of_list(&set.legs),
         RotateKey { key, .. } | SetRecoveryKey { key, .. } => size_of_val(&**key),
         GrantMandate { limits, .. } => size_of_val(&**limits),
@@ -50,7 +56,11 @@ fn of_decision(decision: &Decision) -> usize {
             }
             Expel { .. } | SetParameters { .. } | RaiseProtocol { .. } | SetClock { .. } => 0,
         },
-        AdmitParty { .. } | SetQuotas { .. } | Suspend { .. } | Reinstate { .. } => 0,
+        AdmitParty { .. }
+        | SetQuotas { .. }
+        | Suspend { .. }
+        | Reinstate { .. }
+        | CloseOut { .. } => 0,
     };
     size_of::<Decision>() + lists
 }

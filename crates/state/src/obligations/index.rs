@@ -1,11 +1,11 @@
 //! The slots of one shard's obligations by id, by place and by member. An addition to a net changes none of these.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Included, Unbounded};
 
 use itertools::Either;
 use tallyrun_ledger::Owed;
-use tallyrun_protocol::{Digest, DuePlace, api::ObligationFilter};
+use tallyrun_protocol::{Digest, DuePlace, Timestamp, api::ObligationFilter};
 
 use crate::free_slots::FreeSlots;
 use crate::page_tree::Slot;
@@ -18,6 +18,10 @@ pub(super) struct Index {
     /// Those that are open, and those that are due. All of the second have earlier places.
     queues: [BTreeMap<PlaceKey, Slot>; 2],
     by_member: BTreeMap<(u32, PlaceKey), Slot>,
+    /// Those that a line has kept from lapsing, by their next turns, and their places. They come first among
+    /// those that are due.
+    renewed: BTreeMap<(Timestamp, PlaceKey), Slot>,
+    renewed_places: BTreeSet<PlaceKey>,
 }
 
 /// A [`DuePlace`] in the same order, and without padding.
@@ -34,36 +38,64 @@ pub(super) struct Keys {
     place: PlaceKey,
     members: [u32; 2],
     is_due: bool,
+    /// Its next turn, if it has been renewed.
+    renewed_until: Option<Timestamp>,
 }
 
 impl Keys {
     #[inline]
     pub(super) fn of(line: &Option<Owed>) -> Option<Self> {
-        let Owed { id, place, sides, due_since, .. } = line.as_ref()?;
+        let owed @ Owed { id, place, sides, due_since, .. } = line.as_ref()?;
         let members = sides.map(|side| side.member);
-        Some(Self { id: *id, place: place_key(*place), members, is_due: due_since.is_some() })
+        let renewed_until = (owed.renewals > 0).then(|| owed.next_turn());
+        Some(Self {
+            id: *id,
+            place: place_key(*place),
+            members,
+            is_due: due_since.is_some(),
+            renewed_until,
+        })
     }
 }
 
 impl Index {
     pub(super) fn replace(&mut self, slot: Slot, old: Option<Keys>, new: Option<Keys>) {
         let is_another = old.map(|old| old.id) != new.map(|new| new.id);
-        if let Some(Keys { id, place, members, is_due }) = old {
+        if let Some(Keys { id, place, members, is_due, renewed_until }) = old {
             self.queues[usize::from(is_due)].remove(&place);
+            if let Some(turn) = renewed_until {
+                self.renewed.remove(&(turn, place));
+                self.renewed_places.remove(&place);
+            }
             if is_another {
                 self.free.release(slot);
                 self.by_id.remove(&id, slot);
                 members.into_iter().for_each(|member| _ = self.by_member.remove(&(member, place)));
             }
         }
-        if let Some(Keys { id, place, members, is_due }) = new {
+        if let Some(Keys { id, place, members, is_due, renewed_until }) = new {
             self.queues[usize::from(is_due)].insert(place, slot);
+            if let Some(turn) = renewed_until {
+                self.renewed.insert((turn, place), slot);
+                self.renewed_places.insert(place);
+            }
             if is_another {
                 self.free.occupy(slot);
                 self.by_id.insert(&id, slot);
                 self.by_member.extend(members.map(|member| ((member, place), slot)));
             }
         }
+    }
+
+    /// Those that are due, in the order of their places.
+    pub(super) fn never_renewed(&self) -> impl Iterator<Item = Slot> {
+        let start = self.renewed_places.last().map_or(Unbounded, |&place| Excluded(place));
+        self.queues[1].range((start, Unbounded)).map(|(_, &slot)| slot)
+    }
+
+    /// In the order of their next turns.
+    pub(super) fn renewed(&self) -> impl Iterator<Item = Slot> {
+        self.renewed.values().copied()
     }
 
     /// In the order of their places, whatever their ids.

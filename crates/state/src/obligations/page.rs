@@ -60,7 +60,8 @@ pub(super) fn hash_lines<'a>(lines: impl Iterator<Item = &'a Option<Owed>>) -> V
 /// Every field at its full width, but a trade's own terms by their hash. It is never all zeros.
 #[inline]
 fn write(owed: &Owed) -> Leaf {
-    let Owed { id, place, sides, assets, settle_at, remaining, trades, due_since, own } = owed;
+    let Owed { id, place, sides, assets, settle_at, remaining, trades, due_since, own, renewals } =
+        owed;
     let mut written = [0; _];
     let mut length = 0;
     let mut put = |bytes: &[u8]| {
@@ -81,5 +82,6 @@ fn write(owed: &Owed) -> Leaf {
             .as_flattened());
     }
     put(&[1 + u8::from(due_since.is_some())]);
+    put(&renewals.to_le_bytes());
     written
 }

@@ -94,6 +94,16 @@ impl Shard {
         self.index.list(filter).map(|slot| self.get(slot))
     }
 
+    /// Those that are due, in the same order.
+    pub(super) fn never_renewed(&self) -> impl Iterator<Item = &Owed> {
+        self.index.never_renewed().map(|slot| self.get(slot))
+    }
+
+    /// In the order of their next turns.
+    pub(super) fn renewed(&self) -> impl Iterator<Item = &Owed> {
+        self.index.renewed().map(|slot| self.get(slot))
+    }
+
     /// If there is no such obligation, `change` gets a free slot.
     #[inline]
     pub(super) fn change<O>(

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tallyrun_ledger::Registry;
 use tallyrun_protocol::{Checkpoint, RegistryOutline, StateSummary, codec, skip_list::Ancestry};
 
-use super::parts::{accounts, appointments, guards, instructions, obligations, seen};
+use super::parts::{accounts, appointments, cover, guards, instructions, obligations, seen};
 use crate::{State, sections};
 
 /// Room in a manifest for the digests of all the segments that there can be, which take 8 MiB, and
@@ -57,6 +57,7 @@ pub(super) struct Later {
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Latest {
     pub guards: guards::Digests,
+    pub cover: cover::Digests,
 }
 
 impl Manifest {
@@ -72,7 +73,7 @@ impl Manifest {
                 obligations: obligations::Digests::of(state),
                 appointments: appointments::Digests::of(state),
             },
-            latest: Latest { guards: guards::Digests::of(state) },
+            latest: Latest { guards: guards::Digests::of(state), cover: cover::Digests::of(state) },
         }
     }
 
@@ -114,11 +115,12 @@ impl Manifest {
             Self { preface, accounts, seen, instructions, registry, ancestry, later, latest };
         (manifest.with_tail(Vec::new()) == tail).then_some(())?;
         let Later { obligations, appointments } = &manifest.later;
-        let Latest { guards } = &manifest.latest;
+        let Latest { guards, cover } = &manifest.latest;
         let roots = sections::Roots {
             obligations: obligations.root(),
             appointments: appointments.root(),
             guards: guards.root(&manifest.registry),
+            cover: cover.root(),
         };
         let summary = StateSummary {
             accounts: manifest.accounts.count,

@@ -1,4 +1,5 @@
-//! The parts of a snapshot: the accounts, the seen ids, the instructions, the obligations, the appointments and the guards.
+//! The parts of a snapshot: the accounts, the seen ids, the instructions, the obligations, the appointments, the guards
+//! and the cover.
 //!
 //! Each has a module with four things: the `Digests` that it adds to the manifest, the `chunks` that
 //! it is written as, the `patches` that it adds to a delta, and a `Reader` that checks those and puts them
@@ -11,6 +12,7 @@
 
 pub(super) mod accounts;
 pub(super) mod appointments;
+pub(super) mod cover;
 pub(super) mod guards;
 pub(super) mod instructions;
 pub(super) mod obligations;
@@ -46,6 +48,7 @@ pub(super) fn chunks_of(state: &mut State) -> Option<Vec<Chunks>> {
         obligations::chunks(state),
         appointments::chunks(state),
         guards::chunks(state),
+        cover::chunks(state),
     ])
 }
 
@@ -64,6 +67,7 @@ pub(super) fn patches_of(state: &State, log: &ChangeLog, team: Team<'_>) -> Vec<
         obligations::patches(state, log, team),
         appointments::patches(state),
         guards::patches(state, log, team),
+        cover::patches(state, log),
     ]
 }
 
@@ -109,6 +113,7 @@ pub(super) struct Readers {
     obligations: obligations::Reader,
     appointments: appointments::Reader,
     guards: guards::Reader,
+    cover: cover::Reader,
 }
 
 impl Readers {
@@ -121,12 +126,13 @@ impl Readers {
             obligations: obligations::Reader::of(&manifest.later.obligations),
             appointments: appointments::Reader::new(&manifest.later.appointments),
             guards: guards::Reader::of(&manifest.latest.guards),
+            cover: cover::Reader::new(&manifest.latest.cover),
         }
     }
 
-    pub(super) fn list(&self) -> [&dyn PartReader; 6] {
-        let Self { accounts, seen, instructions, obligations, appointments, guards } = self;
-        [accounts, seen, instructions, obligations, appointments, guards]
+    pub(super) fn list(&self) -> [&dyn PartReader; 7] {
+        let Self { accounts, seen, instructions, obligations, appointments, guards, cover } = self;
+        [accounts, seen, instructions, obligations, appointments, guards, cover]
     }
 
     /// No chunk may be missing.
@@ -136,11 +142,13 @@ impl Readers {
         checkpoint: Checkpoint,
         manifest: Manifest,
     ) -> State {
-        let Self { accounts, seen, instructions, obligations, appointments, guards } = self;
+        let Self { accounts, seen, instructions, obligations, appointments, guards, cover } = self;
         let mut registry = Arc::unwrap_or_clone(manifest.registry);
         let obligations = obligations.finish();
         registry.restore_clearing(appointments.finish(), obligations.iter());
+        registry.cover = cover.finish();
         let mut accounts = accounts.finish(instructions.finish(), registry);
+        accounts.sums = obligations.sums();
         accounts.obligations = obligations;
         accounts.guards = guards.finish();
         let seen = seen.finish(checkpoint.time);

@@ -44,7 +44,7 @@ pub(super) async fn standings(
     let owed = &owed.context("cannot find out whether a corrected trade is cancelled")?;
     let standing = async |(reference, side): (Reference, Instruction)| {
         let standing = match owed.get(&premises::obligation_of(&side)) {
-            Some(owed) if owed.remaining().size() != side.quantity.into() => Standing::Settled,
+            Some(owed) if owed.remaining().size() != u128::from(side.quantity) => Standing::Settled,
             Some(owed) if premises::mark_of(owed, side.member) == Mark::None => Standing::Wanted,
             Some(_) => Standing::Asked,
             None => end_of(&side, session).await.unwrap_or(Standing::Unknown),
@@ -65,6 +65,7 @@ async fn end_of(side: &Instruction, session: &Session) -> Option<Standing> {
     let certified = session.client.obligation_end(id, side.member, session.timeout).await.ok()?;
     let mut events = certified.notice.events.iter().filter_map(Event::obligation);
     let (change, rest) = events.rfind(|(_, obligation)| obligation.id == id)?;
-    let is_untouched = change != Change::Settled && rest.remaining().size() == side.quantity.into();
+    let is_untouched =
+        change != Change::Settled && rest.remaining().size() == u128::from(side.quantity);
     Some(if is_untouched { Standing::Cancelled } else { Standing::Settled })
 }

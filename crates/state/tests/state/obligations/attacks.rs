@@ -185,7 +185,6 @@ fn a_limit_on_another_currency_is_no_licence_to_sell_as_many_shares() {
 }
 
 #[test]
-#[should_panic(expected = "known issue X2")]
 fn a_venue_that_books_makes_a_member_pay_no_more_on_one_day_than_its_mandate_allows() {
     let mut chain = chain();
     let limits = MandateLimits { until: None, cash_per_day: Some(5_000), units_per_day: Some(10) };
@@ -196,7 +195,7 @@ fn a_venue_that_books_makes_a_member_pay_no_more_on_one_day_than_its_mandate_all
         chain.wait(DAY);
     }
     chain.expect(&[VENUE.0, 21], &[settle(&[purchase.net()])], &[Settled]);
-    assert_eq!(CASH - chain.balance(20, 0), 5_000, "known issue X2");
+    assert_eq!(CASH - chain.balance(20, 0), 5_000);
 }
 
 #[test]

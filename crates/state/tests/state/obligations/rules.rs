@@ -154,8 +154,8 @@ fn one_waiver_ends_nothing_and_two_do() {
 }
 
 #[test]
-fn an_open_net_that_both_have_stopped_ends_at_its_date_and_not_before() {
-    let mut chain = chain();
+fn under_protocol_2_an_open_net_that_both_have_stopped_ends_at_its_date_and_not_before() {
+    let mut chain = Chain::begin(Genesis { protocol: 2, ..genesis(200) }, 2);
     let sale = booking((20, 21), SHARE, 10, 1_000);
     chain.expect(&[20, 21], &[book(sale)], &[Matched]);
     let marks = [
