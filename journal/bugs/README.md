@@ -582,7 +582,7 @@ The letters of these ids name the part that was being tested.
 | [SU11](su11-dismissal-has-no-culprit.md) | a member that took back its appointment voided sets, and was never kept out | fixed |
 | [SU12](su12-waits-for-a-dead-rival.md) | after races with a rival, a settler left a funded trade for a minute | fixed |
 | [SU13](su13-secrets-in-messages.md) | passwords, a PIN and a secret key are printed | fixed |
-| [SU14](su14-disk-beyond-the-quota.md) | Nets take up to 2.8 times their work on disk, not twice | open |
+| [SU14](su14-disk-beyond-the-quota.md) | Nets take up to 2.8 times their work on disk, not twice | fixed |
 | [U2](u2-second-chain-goes-on.md) | a validator with evidence of another chain went on answering, forgot it, or did not say so | fixed |
 | [U3](u3-glitch-moves-block-time.md) | a glitch of six seconds moved block time by nine minutes | fixed |
 | [U4](u4-half-a-linked-group.md) | the SDKs sign a linked group that settles by half | fixed |
@@ -591,7 +591,7 @@ The letters of these ids name the part that was being tested.
 | [U7](u7-a-copied-file-pays-again.md) | A copied or renamed bulk file pays again | open |
 | [U8](u8-expiry-after-pruning.md) | once f+1 validators have pruned an envelope's time, its expiry cannot be proven | open |
 | [U9](u9-gains-that-no-settler-sees.md) | a member can collect a gain, and fail a loss that falls due later | open |
-| [U10](u10-a-stop-waives-honest-trades.md) | a program's stop of a thief's booking also waives the net's honest trades | open |
+| [U10](u10-a-stop-waives-honest-trades.md) | a program's stop of a thief's booking also waives the net's honest trades | fixed |
 | [U13](u13-refused-and-ordered.md) | After a restart, or once it has its vote back, a validator can order an envelope that it has refused | fixed |
 | [U14](u14-f-falls-in-silence.md) | Two removals in a row lower f without `--allow-lower-f` | fixed |
 | [U18](u18-liars-share-the-budget-for-history.md) | beside liars that ask for history, a validator may never catch up with a very busy chain | open |
@@ -599,7 +599,7 @@ The letters of these ids name the part that was being tested.
 | [U20](u20-blocks-of-failed-views.md) | memory and disk grow with each failed view, until the next commit | open |
 | [U21](u21-folder-outgrows-its-budget.md) | at a very high rate, a data folder outgrows a small retention budget | open |
 | [U24](u24-restart-beside-a-mute-leader.md) | a restart beside a mute leader can take over 5 s if an epoch ends | open |
-| [X2](x2-several-days-limits-at-once.md) | Several days' limits of a mandate can fall due on one date | open |
+| [X2](x2-several-days-limits-at-once.md) | Several days' limits of a mandate can fall due on one date | fixed |
 | [LI21](li21-present-height-in-a-stall.md) | In a stall, the present height was below a certified one | fixed |
 | [LI22](li22-dripped-gap.md) | One liar dripped a gap, and a validator said `unknown` of a payment that it had certified | fixed |
 | [LI23](li23-history-in-pieces.md) | One liar cut a validator's history into 1,024 pieces | fixed |

@@ -1,6 +1,6 @@
 # SU14: Nets take up to 2.8 times their work on disk, not twice
 
-State: open
+State: fixed
 
 **Who found it.** The tester of suspected faults.
 
@@ -17,6 +17,6 @@ State: open
 | Compress the blocks too | 1.87 times, but a net that lapses has two more events like those of falling due. It also takes a new format, which 0.4.0 could not go back to |
 | Keep no `due` events | They are certified, and members and settlers need them |
 
-Until a new protocol, allow a venue three times its work, and more if its nets lapse.
+**Fix.** Under protocol 3 each obligation that a transaction opens costs its payer 512 more work, after the block and never beyond its quota. Under protocol 2, allow a venue three times its work, and more if its nets lapse.
 
-**Test.** [`su14_disk_beyond_the_quota.py`](../../tests/known-bugs/su14_disk_beyond_the_quota.py), which is expected to fail.
+**Test.** `nets_that_fall_due_and_lapse_take_less_than_twice_their_work_in_history`, which counts the bytes of the envelopes and of all their results. It replaces a script that measured the files of a validator, and did not wait for the lapse.

@@ -1,6 +1,6 @@
 # U10: a program's stop of a thief's booking also waives the net's honest trades
 
-State: open
+State: fixed
 
 **Found by** the [design of obligations](../obligations.md#the-attacks).
 
@@ -17,4 +17,6 @@ State: open
 | Settle the honest part first | A part is the same share of both amounts, so it pays that share of the thief's trade too. It also needs both members |
 | Send a `freeze` instead | It gives up nothing, and is what [the runbook](../../docs/ledger.md#after-a-theft) says. But it stops the whole account, so no SDK may sign it in a stop's place |
 
-**Test,** expected to fail: `test_a_program_that_stops_a_net_does_not_give_up_its_honest_trades` in `tests/test_clearing_settler.py`.
+**Fix.** Under protocol 3 a stop gives up nothing of a net, unless its linked group has the other member's mark. It stays so under protocol 2.
+
+**Test.** `test_a_program_that_stops_a_net_does_not_give_up_its_honest_trades` in `tests/test_clearing_settler.py`.
