@@ -19,7 +19,6 @@ from desk import BANK, ISSUER, in_seconds, open_desk
 from devnet import eventually
 from folders import freeze, marks, offices, sell
 from iso import APPLE, NEXT_WEEK
-from known_issue import KnownIssue
 from overtaking import overtaken
 
 MEMBERS = itertools.count(1)
@@ -130,15 +129,16 @@ def test_a_waiver_lifts_no_stop_even_if_one_liar_hides_it(desk, sale):
     assert sale.mark == t.Mark.STOPPED
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="FI74")
-def test_a_waiver_lifts_no_stop_that_commits_while_it_is_on_its_way(desk, sale):
+def test_a_waiver_that_a_stop_overtakes_lets_nothing_settle(desk, sale):
     stop = t.Waive(sale.seller.member, sale.owed.id, t.Stopped())
     send_once = functools.cache(lambda: desk.send([stop], stop.member)[0].height)
     with overtaken(desk, "/v1/envelopes", send_once) as network:
         desk.run(f"{sale.waive} {network}", [0, 1, 3])
     assert send_once.cache_info().misses == 1
-    if "stopped" not in desk.run(f"obligations {stop.member}"):
-        raise KnownIssue
+    listed = desk.run(f"obligations {stop.member}")
+    assert f"waived by member {stop.member}" in listed
+    assert f"withheld by member {stop.member}" in listed
+    assert desk.run(f"settle {sale.owed.id.hex()}", [3]).startswith("withheld")
 
 
 def test_one_liar_cannot_move_an_amount_within_the_tolerance(desk):

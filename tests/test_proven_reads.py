@@ -73,7 +73,10 @@ def sdks(rust: str, python: str, java: str, **others: str) -> dict[str, list[str
     return {reader: calls.split() for reader, calls in named.items() if calls}
 
 
-SENDING = "transfer instruct cancel trade sweep upkeep govern submit sign book settle waive settler"
+SENDING = (
+    "transfer instruct cancel trade sweep upkeep govern submit sign book settle waive withhold "
+    "settler"
+)
 TABLE = {
     "submit": Row(
         NOW,
@@ -95,6 +98,9 @@ TABLE = {
         sdks("account account_from present_height", "account", "account", command_line="account"),
     ),
     "assets": Row(NOW, FALSE_PROOFS, sdks("assets", "", "assets", command_line="assets")),
+    "series": Row(NOW, FALSE_PROOFS, sdks("series guard_from", "series", "series")),
+    "used id": Row(NOW, FALSE_PROOFS, sdks("used_id", "used_id", "usedId")),
+    "turns": Row(BOTH, FALSE_PROOFS, sdks("turns_at", "", "")),
     "ending": Row(
         BOTH,
         FALSE_PROOFS,
@@ -163,6 +169,7 @@ ANSWERS = {
     "/v1/envelopes/{id}": Fate,
     "/v1/accounts/{id}": t.CertifiedAccount,
     "/v1/assets": CertifiedAssets,
+    "/v1/guards/{id}": t.CertifiedGuard,
     "/v1/endings/{id}": t.CertifiedNotice | None,
     "/v1/members/{id}/notices": tuple[t.CertifiedNotice, ...],
     "/v1/blocks": tuple[t.CertifiedBlock, ...],
@@ -185,7 +192,7 @@ class Era:
     """What there is to read of one epoch."""
 
     envelope: t.Envelope
-    """It gives an instruction and cancels it, so it has a result, an ending and a notice."""
+    """It takes a turn, uses an id, and then gives an instruction and cancels it."""
     height: int
     notice: int
     unsent: t.Envelope
@@ -248,12 +255,15 @@ class World:
     def check(self, question: Question, reading: Reading) -> None:
         """The reader has found the truth, and remembers nothing else."""
         words = {"expiry": "expired", "trust": "followed", "epochs": "followed", "assets": "NEW 2"}
+        words["used id"] = "settled"
         if word := words.get(question.read):
             assert reading.answer == word, reading
         else:
             assert isinstance(reading.answer, list), reading
             height = (
-                reading.answer[0] if question.read in ("submit", "account") else question.height
+                reading.answer[0]
+                if question.read in ("submit", "account", "series")
+                else question.height
             )
             [block] = self.get(f"/v1/blocks?height={height}&limit=1")
             assert reading.answer == readers.place(block["proof"])
@@ -270,7 +280,7 @@ class World:
             return {"envelope": envelope_json(facts.unsent), "expired": statements}
         paths = {
             "result": f"/v1/envelopes/{facts.envelope.id.hex()}",
-            "ending": f"/v1/endings/{facts.envelope.content.entries[0].transaction.id.hex()}",
+            "ending": f"/v1/endings/{facts.envelope.content.entries[-2].transaction.id.hex()}",
             "account": f"/v1/accounts/{ACCOUNT}?min_height={facts.height}",
         }
         return self.get(paths[read])
@@ -298,7 +308,12 @@ class World:
         sale = t.Instruction(0, t.Side.DELIVER, ACCOUNT, 1, 101, 1, 0, f"T-{notice}", tomorrow)
         # The envelopes expire within their epoch, of which its validators could then say anything.
         while True:
-            envelope = self._sign([sale, sale.cancellation], now_ms() + 1_500)
+            guarded = [
+                t.Turn(0, f"S-{notice}"),
+                t.Once(0, f"I-{notice}", tomorrow),
+                t.Unfreeze(ACCOUNT),
+            ]
+            envelope = self._sign([*guarded, sale, sale.cancellation], now_ms() + 1_500)
             if isinstance(result := client.submit(envelope, timeout=PATIENCE), t.Certified):
                 break
         unsent = self._sign([sale], envelope.content.expiry)
@@ -307,7 +322,7 @@ class World:
         return Era(envelope, result.height, notice, unsent)
 
     def _sign(self, transactions: list, expiry: int) -> t.Envelope:
-        entries = [t.Entry("", False, transaction) for transaction in transactions]
+        entries = [t.Entry.of(transaction) for transaction in transactions]
         return t.Envelope.sign(self.genesis.network, expiry, time.time_ns(), entries, [MEMBER])
 
 

@@ -71,13 +71,19 @@ public class Reader {
         Account account = client.account(AccountId.parse("100")).get().orElseThrow();
         yield place(account.height(), account.time());
       }
+      case "series" -> {
+        Series series = client.series(MEMBER, "S-1").get();
+        yield series.turns() == 1 ? place(series.height(), series.time()) : series.toString();
+      }
+      case "used id" ->
+          client.usedId(MEMBER, "I-1").get().orElseThrow().outcome().name().toLowerCase();
       case "assets" -> {
         var assets = List.copyOf(client.assets().get().values());
         var last = assets.get(assets.size() - 1);
         yield last.symbol() + " " + last.decimals();
       }
       case "ending" -> {
-        Instruction sale = (Instruction) envelope.entries().get(0).transaction();
+        Instruction sale = (Instruction) envelope.entries().get(3).transaction();
         Ending ending = client.ending(sale, within).get();
         yield place(ending.height(), ending.time());
       }

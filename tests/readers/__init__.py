@@ -109,8 +109,13 @@ async def _read_in_python(client: t.Client, question: Question) -> list[int] | s
             answer = await client.lookup(envelope.id, timeout=timeout)
         case "account":
             answer = await client.account(ACCOUNT, timeout=timeout)
+        case "series":
+            answer = await client.series(0, "S-1", timeout=timeout)
+            assert answer.series.turns == 1
+        case "used id":
+            return (await client.used_id(0, "I-1", timeout=timeout)).used_id.outcome
         case "ending":
-            answer = await client.ending(envelope.content.entries[0].transaction, timeout=timeout)
+            answer = await client.ending(envelope.content.entries[-2].transaction, timeout=timeout)
         case "notices":
             async with contextlib.aclosing(
                 client.notices(0, question.notice, timeout=timeout)
@@ -187,9 +192,9 @@ def command_line(question: Question) -> Reading:
             case "assets":
                 command = ["assets"]
             case "ending":
-                command = ["ending", envelope.content.entries[0].transaction.id.hex()]
+                command = ["ending", envelope.content.entries[-2].transaction.id.hex()]
             case "notices":
-                ended = envelope.content.entries[0].transaction.id.hex()
+                ended = envelope.content.entries[-2].transaction.id.hex()
                 command = ["notices", 0, "--from", question.notice, "--id", ended]
             case "renewal":
                 receipt = shutil.copy(Path(question.genesis).with_name("receipt.json"), user.folder)

@@ -51,6 +51,23 @@ async fn read(client: &Client, question: &Question) -> Result<Value, Box<dyn Err
         "result" | "expiry" => return verdict(client.lookup(&envelope, within).await),
         "result by id" => return verdict(client.lookup_id(envelope.id(), within).await),
         "account" => client.account(AccountId(100), within).await?.proof,
+        "series" => {
+            let read = client.series(PartyId(0), &"S-1".parse()?, within).await?;
+            assert_eq!(read.series().turns, 1);
+            read.proof
+        }
+        "used id" => {
+            let read = client.used_id(PartyId(0), &"I-1".parse()?, within).await?;
+            return Ok(json!(read.used_id().map(|used| used.outcome)));
+        }
+        "turns" => {
+            let name = envelope.content().turn().ok_or("the envelope has no turn")?.name;
+            let mut turns = client.turns_at(PartyId(0), &name, question.height, within).await?;
+            let turn = turns.pop().ok_or("the block has no such turn")?;
+            assert_eq!(turn.envelope.id(), envelope.id());
+            turn.result.verify(&client.verifier().epochs())?;
+            turn.result.proof
+        }
         "assets" => {
             let listed = client.assets(within).await?.assets();
             return Ok(json!(
@@ -58,7 +75,7 @@ async fn read(client: &Client, question: &Question) -> Result<Value, Box<dyn Err
             ));
         }
         "ending" => {
-            let Transaction::Instruct(sale) = &envelope.content().entries[0].transaction else {
+            let Transaction::Instruct(sale) = &envelope.content().entries[3].transaction else {
                 return Err("the envelope has no instruction".into());
             };
             client.ending(sale, within).await?.proof

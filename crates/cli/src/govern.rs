@@ -39,6 +39,7 @@ enum Action {
     /// Admit a party. The approval that reaches the threshold prints its id
     AdmitParty {
         /// What to call it, for good
+        #[arg(value_parser = crate::parties::new_name)]
         name: PartyName,
         /// What the party may do
         #[arg(value_parser = role())]

@@ -240,5 +240,7 @@ pub(crate) fn describe(obligation: &Obligation, assets: &Assets) -> String {
     parts.extend(obligation.whole.then(|| "not in parts".into()));
     let marked = obligation.sides().into_iter().filter(|side| side.mark != Mark::None);
     parts.extend(marked.map(|side| format!("{} by {}", side.mark, assets.member(side.member))));
+    let withheld = obligation.sides().into_iter().filter(|side| side.withheld);
+    parts.extend(withheld.map(|side| format!("withheld by {}", assets.member(side.member))));
     parts.join(", ")
 }

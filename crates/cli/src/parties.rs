@@ -1,10 +1,11 @@
 //! Parties by name, wherever an id is taken.
 //!
-//! Digits alone are an id. A name that is all digits is written as `name:123`.
+//! Digits alone are an id. No new party can have them as its name, but an older one may. Such digits are
+//! refused as ambiguous, and are written as `id:123` or `name:123`.
 
 use std::{collections::HashMap, str::FromStr};
 
-use anyhow::{Context, Error, Result};
+use anyhow::{Context, Error, Result, ensure};
 use tallyrun_protocol::{Genesis, PartyId, PartyName};
 
 use crate::{assets::Unproven, session::Session};
@@ -12,6 +13,8 @@ use crate::{assets::Unproven, session::Session};
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Party {
     Id(PartyId),
+    /// An id, unless it is another party's name.
+    Digits(PartyId),
     Name(PartyName),
 }
 
@@ -20,7 +23,8 @@ impl FromStr for Party {
 
     fn from_str(text: &str) -> Result<Self> {
         let name = || text.strip_prefix("name:").unwrap_or(text).parse().ok().map(Self::Name);
-        let party = text.parse().ok().map(Self::Id).or_else(name);
+        let id = || text.strip_prefix("id:")?.parse().ok().map(Self::Id);
+        let party = text.parse().ok().map(Self::Digits).or_else(id).or_else(name);
         party.with_context(|| format!("`{text}` is neither a party's id nor a name"))
     }
 }
@@ -42,6 +46,13 @@ impl Party {
             None => Ok(None),
         }
     }
+}
+
+/// For a party that is to be founded or admitted.
+pub(crate) fn new_name(text: &str) -> Result<PartyName> {
+    let name: PartyName = text.parse().map_err(Error::msg)?;
+    ensure!(!name.is_numeric(), "`{name}` would be taken for an id; add a letter to the name");
+    Ok(name)
 }
 
 pub(crate) struct Names {
@@ -85,6 +96,14 @@ impl Names {
     pub(crate) fn id(&self, party: Party) -> Result<PartyId> {
         let name = match party {
             Party::Id(id) => return Ok(id),
+            Party::Digits(id) => {
+                let named = id.to_string().parse().ok().and_then(|name| self.ids.get(&name));
+                ensure!(
+                    named.is_none_or(|&named| named == Some(id)),
+                    "`{id}` is also the name of another party; write `id:{id}` or `name:{id}`"
+                );
+                return Ok(id);
+            }
             Party::Name(name) => name,
         };
         let known = self.ids.get(&name).ok_or_else(|| match self.is_whole {
@@ -109,12 +128,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn digits_are_an_id_even_if_a_party_has_them_as_its_name() {
+    fn digits_that_are_another_partys_name_must_say_which_they_mean() {
         let mut genesis = development::genesis(1, 100, Timestamp(0));
         genesis.parties[5].name = "7".parse().unwrap();
         let id = |text: &str| Names::of_genesis(&genesis).id(text.parse().ok()?).ok();
-        assert_eq!(["7", "name:7", "member-9"].map(id), [7, 5, 9].map(|id| Some(PartyId(id))));
-        assert_eq!(["birch", "", "a b"].map(id), [None; 3]);
+        assert_eq!(
+            ["id:7", "name:7", "member-9", "8"].map(id),
+            [7, 5, 9, 8].map(|id| Some(PartyId(id)))
+        );
+        assert_eq!(["7", "birch", "", "a b"].map(id), [None; 4]);
     }
 
     #[test]

@@ -53,8 +53,8 @@ pub(crate) fn is_stopped_by(owed: &Obligation, member: PartyId) -> bool {
 pub(crate) fn check_no_stop(owed: &Obligation, member: PartyId) -> Result<()> {
     ensure!(
         !is_stopped_by(owed, member),
-        "member {member} has stopped obligation {}, which gives it up already, and a waiver would let it \
-         settle again. If that is meant, first run `tallyrun waive --withdraw`",
+        "member {member} has stopped obligation {}, which gives it up already, and a waiver would replace \
+         that stop. If that is meant, first run `tallyrun waive --withdraw`",
         owed.id
     );
     Ok(())

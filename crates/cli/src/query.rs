@@ -99,7 +99,7 @@ pub(crate) async fn run(command: Command, output: Output) -> Result<Exit> {
             let report = match memory.recall(id) {
                 Some(envelope) => {
                     let verdict = client.lookup(&envelope, *timeout).await;
-                    EnvelopeReport::of(envelope, verdict)
+                    EnvelopeReport::in_full(envelope, verdict, &session).await
                 }
                 None => EnvelopeReport::of_id(id, client.lookup_id(id, *timeout).await),
             };

@@ -10,7 +10,9 @@ use tallyrun_protocol::{
 use crate::{
     assets::Assets,
     clearing, govern, instructions,
+    once::FirstUse,
     output::{Exit, witnesses},
+    session::Session,
 };
 
 #[derive(Serialize)]
@@ -31,6 +33,9 @@ pub(crate) struct EnvelopeReport {
     /// Those of the nets that it books into.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     nets: Vec<Digest>,
+    /// If it has an id, and did not run this time.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    first_use: Option<FirstUse>,
     #[serde(flatten)]
     verdict: Verdict,
 }
@@ -58,6 +63,15 @@ impl EnvelopeReport {
             }
         }));
         Self { expiry, envelope: Some(envelope), instructions, nets, ..report }
+    }
+
+    /// The same, and for a group that its id kept from running, what became of it the first time.
+    pub(crate) async fn in_full(envelope: Envelope, verdict: Verdict, session: &Session) -> Self {
+        let first_use = match &verdict {
+            Verdict::Certified(certified) => FirstUse::of(&envelope, certified, session).await,
+            Verdict::Expired(_) | Verdict::Unknown { .. } => None,
+        };
+        Self { first_use, ..Self::of(envelope, verdict) }
     }
 
     pub(crate) fn of_id(id: Digest, verdict: Verdict) -> Self {
@@ -89,11 +103,15 @@ impl EnvelopeReport {
             envelope,
             instructions,
             nets: Vec::new(),
+            first_use: None,
             verdict,
         }
     }
 
     pub(crate) fn exit(&self) -> Exit {
+        if let Some(first_use) = &self.first_use {
+            return first_use.exit();
+        }
         match &self.verdict {
             Verdict::Certified(certified) => {
                 let failed = certified.result.outcomes.iter().any(|outcome| outcome.is_failure());
@@ -128,6 +146,8 @@ impl EnvelopeReport {
             let index = result.first_index as usize + position;
             let entries = self.envelope.as_ref().map(|envelope| &envelope.content().entries);
             lines.push(match entries.and_then(|entries| entries.get(position)) {
+                // The outcomes of what it guards say all.
+                Some(entry) if entry.transaction.once().is_some() => continue,
                 // To a back office, "settled" is the opposite of what these bring about.
                 Some(entry) if *outcome == Outcome::Settled && ends_a_trade(&entry.transaction) => {
                     format!("done: {}", describe(&entry.transaction, assets))
@@ -136,17 +156,24 @@ impl EnvelopeReport {
                 None => format!("{outcome}: transaction {index} of the block"),
             });
         }
-        lines.extend(result.created.iter().map(|id| format!("  new id {id}")));
+        let mut created = result.created.iter();
+        if self.envelope.as_ref().is_some_and(|envelope| envelope.content().turn().is_some()) {
+            let previous = created.next().filter(|&&height| height > 0);
+            lines
+                .extend(previous.map(|height| format!("  the turn before was at height {height}")));
+        }
+        lines.extend(created.map(|id| format!("  new id {id}")));
         lines.extend(self.instructions.iter().map(|id| format!("  instruction {id}")));
         lines.extend(self.nets.iter().map(|id| format!("  obligation {id}")));
         let (height, index) = (certified.height(), result.first_index);
         lines.push(format!("  height {height}, index {index}, {}", witnesses(&certified.proof)));
+        lines.extend(self.first_use.as_ref().map(FirstUse::text));
         lines.join("\n")
     }
 }
 
 pub(crate) fn ends_a_trade(transaction: &Transaction) -> bool {
-    matches!(transaction, Transaction::Cancel(_) | Transaction::Waive(_))
+    matches!(transaction, Transaction::Cancel(_) | Transaction::Waive(_) | Transaction::Withhold(_))
 }
 
 pub(crate) fn not_known(refusal: Option<&Problem>, last_failure: Option<&str>) -> String {

@@ -34,11 +34,11 @@ export function describe(kind, fields) {
   if (kind === "instruct_dated")
     return describe("instruct", { ...fields.instruction, ...fields.dated });
   if (kind === "instruct") {
-    const { member, side, account, counterparty, trade, hold } = fields;
+    const { member, side, account, counterparty, trade, hold, withheld } = fields;
     return [
       `${side} ${terms()}`,
       html("br", {}),
-      html("small", {}, `${trade}${hold ? ", hold" : ""}  ·  account `),
+      html("small", {}, `${trade}${hold ? ", hold" : ""}${withheld ? ", withheld" : ""}  ·  account `),
       link("account", account, `${account}`),
       html("small", {}, " of member "),
       link("member", member, `${member}`),
@@ -56,6 +56,17 @@ const UPKEEP = {
   open_account: ({ member }) => ["open an account for ", named("member", member)],
   freeze: ({ account }) => ["freeze ", named("account", account)],
   unfreeze: ({ account }) => ["unfreeze ", named("account", account)],
+  require_consent: ({ account, on }) => [
+    "let ",
+    named("account", account),
+    on ? " take only the deliveries that its member signs" : " take deliveries from anybody",
+  ],
+  turn: ({ party, name }) => `take a turn in the series "${name}" of party ${party}`,
+  once: ({ party, id, until }) => `only if party ${party} has not used the id "${id}", until ${date(until)}`,
+  withhold: ({ member, obligation, on }) => [
+    named("member", member),
+    ` ${on ? "withholds" : "releases"} obligation ${obligation}`,
+  ],
   cancel: ({ member, counterparty, trade }) => [
     "cancel the instruction of ",
     named("member", member),
@@ -105,6 +116,8 @@ const DECISIONS = {
   admit_observer: ({ name, credentials }) => `admit ${name} as an observer, with ${describeCredentials(credentials)}`,
   change_validators: ({ add, remove }) => `add ${list(add)} to the validators, and remove ${list(remove)}`,
   expel: ({ validator }) => `expel seat ${validator}`,
+  change_validators_lowering_f: (change) => `${DECISIONS.change_validators(change)}, even if f falls to ${change.least_f}`,
+  expel_lowering_f: (change) => `${DECISIONS.expel(change)}, even if f falls to ${change.least_f}`,
   set_parameters: ({ parameters }) =>
     `set the parameters to ${list(Object.entries(parameters).map((parameter) => parameter.join(" ")))}`,
   raise_protocol: ({ protocol }) => `raise the protocol version to ${protocol}`,

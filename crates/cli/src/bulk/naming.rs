@@ -4,11 +4,9 @@
 //! payments may both be meant, so each turn's note has fingerprints of the first rows, and the user decides on files
 //! that are alike. A file that states a reference has the one series of that name.
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use serde::{Deserialize, Serialize};
-use tallyrun_protocol::{
-    Certified, Digest, Entry, PartyId, Reference, Role, Transaction, api::PartyStatus, codec,
-};
+use tallyrun_protocol::{Certified, Digest, PartyId, Reference, codec};
 use tallyrun_sender::{Batch, Journal, Last, Sender, SeriesId};
 
 use super::{
@@ -17,7 +15,7 @@ use super::{
     payer::Payer,
     repeats::{self, Repeat},
 };
-use crate::{instructions, session::Session};
+use crate::{instructions, principal};
 
 /// What each turn of a file repeats.
 #[derive(Serialize, Deserialize)]
@@ -156,40 +154,6 @@ pub(super) async fn party(
         return Ok(series.party);
     }
     let keys = signers.keys_for(std::slice::from_ref(&file.first), session, assets).await?;
-    let is_given = |key| keys.iter().any(|given| given.public() == key);
-    let founders = (0..).map(PartyId).zip(&session.genesis.parties);
-    let mut parties = Vec::from_iter(
-        founders.filter(|(_, party)| is_given(party.key)).map(|(id, party)| (id, party.role)),
-    );
-    if parties.len() < keys.len() {
-        let pick = |all: Vec<PartyStatus>| {
-            let given = (0..).map(PartyId).zip(all).filter(|(_, party)| is_given(party.key));
-            given.map(|(id, party)| (id, party.role)).collect()
-        };
-        let listed = session.client.agreed_list("/v1/parties", pick, session.timeout).await;
-        parties = listed.context("cannot tell whose keys these are")?;
-    }
-    let (lowest, _) = *parties.first().context("no party has this key; see `tallyrun parties`")?;
-    if parties.len() == 1 {
-        return Ok(lowest);
-    }
-    let venue = parties.iter().find(|(_, role)| *role == Role::Venue).map(|&(id, _)| id);
-    let principal = principal(&file.first, venue, session).await?;
-    Ok(principal.filter(|id| parties.iter().any(|(given, _)| given == id)).unwrap_or(lowest))
-}
-
-async fn principal(
-    row: &Entry,
-    venue: Option<PartyId>,
-    session: &Session,
-) -> Result<Option<PartyId>> {
-    Ok(match &row.transaction {
-        Transaction::Transfer { from, .. } | Transaction::Sweep { from, .. } => {
-            session.account(*from).await?.state.account.map(|account| account.member)
-        }
-        Transaction::Cancel(cancellation) => Some(cancellation.member),
-        Transaction::Waive(waiver) => Some(waiver.member),
-        Transaction::Withhold(side) => Some(side.member),
-        other => other.instruction().map(|(instruction, _)| instruction.member).or(venue),
-    })
+    let keys = Vec::from_iter(keys.iter().map(|key| key.public()));
+    principal::among(&keys, &file.first, session).await
 }

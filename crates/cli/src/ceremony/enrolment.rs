@@ -74,7 +74,7 @@ pub(crate) fn run(
         !signer.is_development(),
         "everybody knows a development key; make one with `keys new`"
     );
-    name.parse::<PartyName>().map_err(Error::msg)?;
+    crate::parties::new_name(&name)?;
     for venue in &venues {
         mandate(venue)?.0.parse::<PartyName>().map_err(Error::msg)?;
     }

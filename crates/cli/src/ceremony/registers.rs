@@ -2,7 +2,7 @@
 
 use std::{collections::HashMap, path::Path};
 
-use anyhow::{Context, Error, Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use tallyrun_protocol::{Asset, Mandate, Party, PartyId, PublicKey, Role};
 
 use super::enrolment::{self, FounderRole};
@@ -92,7 +92,7 @@ impl Parties {
             }
         };
         let id = PartyId(self.parties.len() as u64);
-        self.parties.push(Party { name: name.parse().map_err(Error::msg)?, role, key });
+        self.parties.push(Party { name: crate::parties::new_name(&name)?, role, key });
         ensure!(self.by_name.insert(name, (id, role)).is_none(), "another party has this name");
         Ok(())
     }

@@ -14,6 +14,7 @@ mod export;
 mod export_parts;
 mod governance;
 mod instructions;
+mod once;
 mod payments;
 #[cfg(feature = "postgres-tests")]
 mod postgres;
