@@ -284,7 +284,7 @@ The letters of these ids name the part that was being tested.
 | [CL3](cl3-envelope-without-a-verdict.md) | Python signs envelopes that never get a verdict | fixed |
 | [CL4](cl4-closed-client-spins.md) | Closing a Python client during a call makes the program spin | fixed |
 | [CL5](cl5-lookup-through-slow-proxy.md) | `lookup` gets no answer through a proxy that is slow to connect | fixed |
-| [CL6](cl6-second-side-skipped.md) | In an overload, a client can skip a valid second side until it expires | fixed |
+| [CL6](cl6-second-side-skipped.md) | In an overload, a client can skip a valid second side until it expires | open in part |
 | [CL7](cl7-hsm-after-fork.md) | A forked process cannot open a hardware module | fixed |
 | [CL8](cl8-outbox-threads.md) | Java's `Outbox` takes a thread for each payment | fixed |
 | [CL9](cl9-lists-of-a-cut-off-home.md) | While its home is cut off, a client's lists stand still, beyond `max_age` | fixed |
@@ -294,7 +294,7 @@ The letters of these ids name the part that was being tested.
 | [CL13](cl13-again-signs-half-a-close-out.md) | `submit --again` signs half a close-out in a file that 0.4.0 began | fixed |
 | [CL14](cl14-valid-pkcs11-uri-refused.md) | valid PKCS#11 URIs are refused | fixed |
 | [CL15](cl15-two-slips-show-a-secret.md) | two slips still show a secret | fixed |
-| [CL30](cl30-a-slow-lead-holds-an-envelope.md) | One slow lead holds a large envelope for 30 s | fixed |
+| [CL30](cl30-a-slow-lead-holds-an-envelope.md) | One slow lead holds a large envelope for 30 s | open in part |
 | [CL31](cl31-a-hung-signer-stops-an-outbox.md) | One hung signer stops a Java `Outbox`'s payments under all other keys | fixed |
 | [CL32](cl32-no-expiry-without-a-pass.md) | Where reads are closed, a client without a pass is not told why it gets no `Expired` | fixed |
 | [CL33](cl33-an-inherited-signer-times-out.md) | After a fork, an inherited `Pkcs11Signer` only times out | fixed |
@@ -531,7 +531,10 @@ The letters of these ids name the part that was being tested.
 | [RE16](re16-rejected-chain-goes-on.md) | a forked validator joined the other chain, so choosing its chain went on with the rejected one | fixed |
 | [RE17](re17-read-from-before-the-start.md) | in a stall, a restarted validator answered from before its start | fixed |
 | [RE20](re20-pruned-ending.md) | An end that all have pruned is answered as not yet known | fixed |
-| [RE21](re21-refused-for-good-and-served.md) | A height in a gap is refused for good, and then served | open |
+| [RE21](re21-refused-for-good-and-served.md) | A height in a gap is refused for good, and then served | fixed |
+| [RE26](re26-lead-that-is-cut-off-after-a-power-cut.md) | After a power cut, a call whose lead was cut off took over 5 s | fixed |
+| [RE27](re27-a-lost-request-and-a-passing-refusal.md) | A call ended early, with neither a result nor a reason | fixed |
+| [W13](w13-expiry-between-epochs.md) | Proofs of expiry waited while epochs ended in quick succession | fixed |
 | [RE22](re22-healthy-after-a-pause.md) | After a pause, a validator is healthy for a moment while far behind | fixed |
 | [RE23](re23-late-beside-many-expired.md) | A client's line stood still while its front kept expiring | fixed |
 | [S1](s1-one-liar-frees-a-gain.md) | one validator's false list made the settler pay a gain before its loss | fixed |

@@ -1,6 +1,6 @@
 # CL30: One slow lead holds a large envelope for 30 s
 
-State: fixed
+State: open in part
 
 **Who found it.** The tester of the clients' fixes.
 
@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** A round that is put off still replaces the standbys that have dropped out. So no more copies share the line than at first. A whole round would have added three for each that was lost.
 
-**Test.** `standbys_that_fail_are_replaced_while_the_lead_takes_its_upload`.
+**Test.** `standbys_that_fail_are_replaced_while_the_lead_takes_its_upload`. For what remains, `a_lead_and_three_standbys_that_all_lie_cannot_hold_a_large_envelope_for_ten_seconds` is expected to fail.
 
 **Cost.** On a slow uplink, a standby that fails or refuses costs a further copy. Where more than three may lie, a slow lead and three standbys that all lie can still hold an envelope for 1 ms for each 4 bytes.

@@ -1,6 +1,6 @@
 # CL6: In an overload, a client can skip a valid second side until it expires
 
-State: fixed
+State: open in part
 
 **Who found it.** The tester of the clients.
 
@@ -15,6 +15,6 @@ State: fixed
 
 **Where else.** It was in the Rust client, and so in Python, Java and the command line too.
 
-**Test.** `a_second_side_that_is_valid_for_long_is_not_skipped_for_a_date_that_has_passed`.
+**Test.** `a_second_side_that_is_valid_for_long_is_not_skipped_for_a_date_that_has_passed`. For what remains, `nor_is_it_skipped_for_a_date_that_is_near` is expected to fail.
 
 **Cost.** A first side that is sent too late keeps its place in line, only to fail.

@@ -1,6 +1,6 @@
 # RE21: a height in a gap is refused for good, and then served
 
-State: open
+State: fixed
 
 **Who found it.** The tester of the clients' record.
 
@@ -19,7 +19,7 @@ A try counted if the disk had room and all peers were connected, or a quorum for
 
 A hang is worse than a refusal that is final too soon.
 
-**What is left to try.** Give a gap up after some 30 s, whatever the obstacle, and let the client count a `pruned` that has a time to retry. That delays each such refusal, and still misses a holder that is away for longer.
-There was no time left for a tester to try this.
+**Fix.** Nobody can know that a gap is final, since its only holder may be away for any time. So `pruned` claims nothing of the future. Its message, the OpenAPI document and the manual say that the height is missing here,
+and may be filled in. It names no time to retry, so no client waits for it.
 
-**Test.** [`re21_refused_for_good_and_served.py`](../../tests/known-bugs/re21_refused_for_good_and_served.py), which is expected to fail. It keeps the only holder away, so that it needs no race.
+**Test.** `test_a_height_in_a_gap_is_said_to_be_missing_here_and_is_served_once_it_is_filled_in`.

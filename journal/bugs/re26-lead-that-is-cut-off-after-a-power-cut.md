@@ -1,6 +1,6 @@
 # RE26: after a power cut, a call whose lead is cut off can take just over 5 s
 
-State: open
+State: fixed
 
 **Who found it.** The check from outside, in `witness -n 10` with the seed 528400993.
 
@@ -9,6 +9,7 @@ State: open
 **Cause,** inferred from the code and those times. A validator that was cut off took the envelopes as their lead. The standbys of the rounds at 0 and 2 s were still starting, and refused.
 The second round adds no lead, so the next offer came at 4 s, and met a view that timed out.
 
-**Why it is open.** No fix has been tried. A standby that refuses could be replaced before the next round.
+**Fix.** A standby that refuses with `catching_up` or `no_quorum` is replaced a block's time later, and again until the envelope has its standbys. Each replacement is paid for like a round, so an outage brings no storm of holds.
+One that refuses for an overload is still not replaced. A second lead in the second round was the other remedy, but it would have been refused by the same validators, and tried only once.
 
-**Test.** None. It has shown once, by 50 ms.
+**Test.** The client's transcript `refusals.txt`, and `witness -n 10` in the check from outside.

@@ -12,7 +12,7 @@ use std::{
 };
 
 use tallyrun_protocol::{
-    Outline,
+    Epoch, Outline,
     api::{
         Code, Fate, Problem,
         group::{MAX_ITEMS, Subject},
@@ -99,12 +99,13 @@ impl Backlog {
 
 impl Item {
     /// While the chain stands still, a backlog only grows, so it is asked about ever more rarely. A validator that
-    /// has stated the expiry is asked again only because it may have news of a later epoch.
-    fn is_due_again(&self, validator: usize, pass: u64) -> bool {
-        let stride = if self.inquiry.has_statement_of(validator) {
-            LONGEST_STRIDE
-        } else {
-            (self.joined.elapsed().as_secs() / 2).next_power_of_two().min(LONGEST_STRIDE)
+    /// has stated the expiry is asked again only because it may have news of a later epoch. Once the client has that
+    /// news, the statement counts no more, and a new one is needed before that epoch ends too.
+    fn is_due_again(&self, validator: usize, pass: u64, latest: Epoch) -> bool {
+        let stride = match self.inquiry.epoch_of_statement(validator) {
+            Some(epoch) if epoch < latest => 1,
+            Some(_) => LONGEST_STRIDE,
+            None => (self.joined.elapsed().as_secs() / 2).next_power_of_two().min(LONGEST_STRIDE),
         };
         pass.is_multiple_of(stride)
     }
@@ -118,8 +119,9 @@ async fn keep_asking(client: Client, list: Arc<List>, validator: usize) {
         let mut next = 0;
         while next < last_number || Instant::now() < earliest_end {
             let grown = list.grown.notified();
+            let latest = client.verifier().epochs().latest().epoch();
             let is_due = |&(&number, item): &(&u64, &Item)| {
-                number >= first_unasked || item.is_due_again(validator, pass)
+                number >= first_unasked || item.is_due_again(validator, pass, latest)
             };
             let mut group = Vec::new();
             {

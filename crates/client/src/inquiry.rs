@@ -1,10 +1,10 @@
 //! Finds out what became of an envelope.
 
-use std::{collections::BTreeSet, future::pending, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, future::pending, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream};
 use rand::seq::SliceRandom;
-use tallyrun_protocol::{Digest, Envelope, Outline, api::Fate};
+use tallyrun_protocol::{Digest, Envelope, Epoch, Outline, api::Fate};
 use tokio::{
     sync::{Semaphore, SetOnce},
     time::{Instant, sleep_until},
@@ -50,7 +50,8 @@ pub(crate) struct Inquiry {
 #[derive(Default)]
 struct Findings {
     inquest: Inquest,
-    have_stated: BTreeSet<usize>,
+    /// The epoch of each address's last statement.
+    have_stated: BTreeMap<usize, Epoch>,
     last_failure: Option<Failure>,
 }
 
@@ -64,8 +65,8 @@ impl Inquiry {
         self.end.initialized()
     }
 
-    pub(crate) fn has_statement_of(&self, validator: usize) -> bool {
-        self.findings.lock().have_stated.contains(&validator)
+    pub(crate) fn epoch_of_statement(&self, validator: usize) -> Option<Epoch> {
+        self.findings.lock().have_stated.get(&validator).copied()
     }
 
     pub(crate) fn last_failure(&self) -> Option<Failure> {
@@ -142,7 +143,7 @@ impl Inquiry {
             Ok(Fate::Certified(result)) => Some(Ok(Verdict::Certified(result))),
             Ok(Fate::Expired(statement)) => {
                 findings.inquest.stated(statement);
-                findings.have_stated.insert(validator);
+                findings.have_stated.insert(validator, statement.epoch);
                 findings.last_failure = Some(Failure::TooFewStatements);
                 let epochs = client.0.verifier.epochs();
                 let latest = epochs.latest();

@@ -93,7 +93,7 @@ pub struct Receipt {
 pub struct Problem {
     pub code: Code,
     pub message: String,
-    /// When the same request may succeed here. Absent if it will not.
+    /// When the same request may succeed here. Absent if it will not, or with `pruned`, where nobody can know.
     pub retry_after_ms: Option<u64>,
 }
 
@@ -124,6 +124,7 @@ pub enum Code {
     DiskFull,
     /// The validator has not reached the height asked for.
     Behind,
+    /// That part of history is missing at this validator. Nobody can know whether it will stay so.
     Pruned,
     /// The validator's state differs from the certified one, so it answers nothing.
     Diverged,

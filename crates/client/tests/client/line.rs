@@ -139,25 +139,35 @@ fn one_quick_result_does_not_get_every_older_envelope_a_second_lead() {
     assert_eq!(attempts.filter(|attempt| attempt.role == Role::Lead).count(), 64);
 }
 
+const NOW: Timestamp = Timestamp(1_800_000_000_000);
+
+/// That of a side whose id has this date.
+fn period(date: u64, valid_until: Timestamp) -> Option<Period> {
+    let key = development::party_key(PartyId(0));
+    let trade = format!("T@{date}").parse().unwrap();
+    let side = Transaction::Instruct(Instruction { trade, valid_until, ..sale() }.into());
+    let content = Content {
+        network: Digest::ZERO,
+        expiry: NOW + 60_000,
+        nonce: 0,
+        signers: vec![key.public()],
+        entries: vec![Entry::new(side)],
+    };
+    let signatures = vec![key.sign(&content.id())];
+    Period::of(&Envelope::new(content, signatures).unwrap(), NOW, 0)
+}
+
 #[test]
 fn a_second_side_that_is_valid_for_long_is_not_skipped_for_a_date_that_has_passed() {
-    let (time, key) = (Timestamp(1_800_000_000_000), development::party_key(PartyId(0)));
-    let period = |date: u64, valid_until| {
-        let trade = format!("T@{date}").parse().unwrap();
-        let side = Transaction::Instruct(Instruction { trade, valid_until, ..sale() }.into());
-        let content = Content {
-            network: Digest::ZERO,
-            expiry: time + 60_000,
-            nonce: 0,
-            signers: vec![key.public()],
-            entries: vec![Entry::new(side)],
-        };
-        let signatures = vec![key.sign(&content.id())];
-        Period::of(&Envelope::new(content, signatures).unwrap(), time, 0)
-    };
-    assert_eq!(period(time.0 - 10_000, time + Timestamp::DAY_MS), None);
-    assert!(period(time.0 - 10_000, time + 8_000).is_some());
-    assert!(period(time.0 + 8_000, time + Timestamp::DAY_MS).is_some());
+    assert_eq!(period(NOW.0 - 10_000, NOW + Timestamp::DAY_MS), None);
+    assert!(period(NOW.0 - 10_000, NOW + 8_000).is_some());
+}
+
+/// The client cannot tell it from a first side, which is of no use after that date.
+#[test]
+#[should_panic(expected = "known issue CL6")]
+fn nor_is_it_skipped_for_a_date_that_is_near() {
+    assert_eq!(period(NOW.0 + 8_000, NOW + Timestamp::DAY_MS), None, "known issue CL6");
 }
 
 /// Each looks for room only at its deadline, and leaves the line when it expires or its call ends, which here is

@@ -109,3 +109,19 @@ fn standbys_that_fail_are_replaced_while_the_lead_takes_its_upload() {
     };
     assert_eq!([copies_at(2_000), copies_at(4_000)], [2, 0]);
 }
+
+#[test]
+#[should_panic(expected = "known issue CL30")]
+fn a_lead_and_three_standbys_that_all_lie_cannot_hold_a_large_envelope_for_ten_seconds() {
+    let roster = &mut Roster::new(0, [20; 13]);
+    let terms =
+        Terms { bytes: 168_000, max_faulty: 4, expires: 60_000, gives_up: u64::MAX, lot: 0 };
+    let mut delivery = Delivery::new(terms, roster, 0);
+    assert_eq!(delivery.poll(roster, 0).len(), 4);
+    let copies_at = |now| {
+        roster.uploading(0, now, now);
+        delivery.poll(roster, now).len()
+    };
+    let further: usize = (1_000..=10_000).step_by(1_000).map(copies_at).sum();
+    assert!(further > 0, "known issue CL30");
+}

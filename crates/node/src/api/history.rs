@@ -311,5 +311,5 @@ fn lacks(shared: &Shared, height: Height) -> Problem {
 
 fn pruned(shared: &Shared) -> Problem {
     let held = shared.history.whole_heights();
-    refuse(Code::Pruned, format!("of the chain's heights this validator holds {held}; ask another"))
+    refuse(Code::Pruned, format!("{}. Of the chain's heights it holds {held}", store::Error::Pruned))
 }
