@@ -12,6 +12,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any, TypeVar
 
+import pytest
 import tomli_w
 
 from tallyrun import Genesis
@@ -31,6 +32,14 @@ def eventually(attempt: Callable[[], T]) -> T:
         assert time.monotonic() < deadline, "the condition never held"
         time.sleep(0.05)
     return result
+
+
+def old_release(version: str) -> Path:
+    """The command of an earlier release. It skips the test where git lacks that commit."""
+    script = ROOT / "tests/old-network/build-old-release"
+    if not (folder := subprocess.check_output([script, version], text=True).strip()):
+        pytest.skip(f"git does not have release {version}")
+    return Path(folder, "tallyrun")
 
 
 class Devnet:

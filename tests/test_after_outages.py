@@ -1,4 +1,4 @@
-"""What clients are told about gaps in history and about expiries, after validators have been away."""
+"""What clients are told about gaps in history and about expiries, after an outage."""
 
 import asyncio
 import json
@@ -12,7 +12,12 @@ import pytest
 import tallyrun as t
 from devnet import PATIENCE, TALLYRUN, Devnet, eventually
 
-PRUNING = {"snapshot_period_ms": 300, "snapshot_min_mib": 0, "retention_mib": 0, "min_results_ms": 0}
+PRUNING = {
+    "snapshot_period_ms": 300,
+    "snapshot_min_mib": 0,
+    "retention_mib": 0,
+    "min_results_ms": 0,
+}
 EPOCHS = 8
 FIRST_BLOCK = "/v1/blocks?height=1"
 
@@ -44,7 +49,9 @@ def test_a_height_in_a_gap_is_said_to_be_missing_here_and_is_served_once_it_is_f
         config.write_text(config.read_text().replace("retention_mib = 0\n", ""))
         network.start(0)
         eventually(lambda: is_pruned(network, 0))
-        assert "missing at this validator, which may yet fill it in" in refusal(network, 0)["message"]
+        assert (
+            "missing at this validator, which may yet fill it in" in refusal(network, 0)["message"]
+        )
 
         network.start(holder)
         eventually(lambda: refusal(network, 0) is None)
@@ -52,7 +59,7 @@ def test_a_height_in_a_gap_is_said_to_be_missing_here_and_is_served_once_it_is_f
 
 @pytest.mark.anyio
 async def test_proofs_of_expiry_come_while_epochs_keep_ending(tmp_path):
-    """Epochs are counted, and not seconds. Before the fix, some calls waited for as long as they ended."""
+    """Epochs are counted, and not seconds."""
     environment = os.environ | {"XDG_STATE_HOME": str(tmp_path / "state")}
     with Devnet(tmp_path / "net", "--accounts", "1000", "--no-settler") as network:
         clients = [t.Client(network.genesis, network.urls, lifetime=3) for _ in range(48)]

@@ -194,9 +194,9 @@ def test_it_shows_who_runs_which_release_and_who_is_not_ready_for_the_next(netwo
         network.kill(validator)
         network.start(validator, BINARIES / "tallyrun-next")
         network.wait_until_healthy(validator)
-    expect(versions).to_contain_text(re.compile(r"\+next\s*3\s*3 validators"))
+    expect(versions).to_contain_text(re.compile(r"\+next\s*4\s*3 validators"))
     expect(versions.locator("[data-level=bad]")).to_contain_text(
-        "protocol 3: validator-0. A quorum"
+        "protocol 4: validator-0. A quorum"
     )
     assert "tallyrun_upgrade_due 1" in network.text(0, "/metrics")
     if folder := os.environ.get("SCREENSHOTS"):

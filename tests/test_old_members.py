@@ -1,5 +1,7 @@
-"""The outbox and the memories that release 0.4.0's clients wrote go on, and book nothing twice."""
+"""What releases 0.4.0 and 0.4.1 have stored goes on, and nothing is booked or paid twice."""
 
+import csv
+import importlib
 import json
 import subprocess
 import tarfile
@@ -8,10 +10,12 @@ from pathlib import Path
 import pytest
 
 import tallyrun as t
-from devnet import PATIENCE, ROOT, TALLYRUN
+from devnet import PATIENCE, ROOT, TALLYRUN, eventually
 from outside import ports
 
 RECORDED = ROOT / "tests/old-members"
+# The record of 0.4.0 has no files and no export. Other tests make those with that release itself.
+only_0_4_1 = pytest.mark.parametrize("unpacked", ["0.4.1"], indirect=True)
 
 
 def run(words: str) -> int:
@@ -25,9 +29,9 @@ def book_in_java(*names: str) -> dict[str, int]:
     return {name: int(height) for name, height in map(str.split, lines)}
 
 
-@pytest.fixture(autouse=True)
-def unpacked(tmp_path, monkeypatch):
-    with tarfile.open(RECORDED / "members.tar.xz") as archive:
+@pytest.fixture(autouse=True, params=["0.4.0", "0.4.1"])
+def unpacked(tmp_path, monkeypatch, request):
+    with tarfile.open(RECORDED / f"{request.param}.tar.xz") as archive:
         archive.extractall(tmp_path)
     monkeypatch.chdir(tmp_path)
     for name in "TALLYRUN_NETWORK", "XDG_STATE_HOME":
@@ -76,3 +80,55 @@ def test_an_outbox_repeats_what_it_has_booked_and_signs_anew_what_has_expired(va
         # Python's trade and the first of the outbox. For the second the net has closed.
         [net] = client.obligations(4)
         assert (net.obligation.trades, net.obligation.quantity) == (2, 11)
+
+
+def answer(words: str) -> dict:
+    return json.loads(subprocess.check_output([TALLYRUN, *words.split(), "--json"]))
+
+
+def results(name: str, column: str) -> list[str]:
+    with open(f"{name}.results.csv") as file:
+        return [row[column] for row in csv.DictReader(file)]
+
+
+def raise_the_protocol() -> None:
+    eventually(lambda: run("govern raise-protocol 3") == 0)
+    assert run("epoch --wait-for 2") == 0
+
+
+def test_the_blocks_replay_to_the_same_roots():
+    assert answer("audit --config validator-0/config.toml")["certified"] > 0
+
+
+@only_0_4_1
+def test_the_validator_starts_from_its_snapshot_and_deltas(validator):
+    assert run("transfer 1 USD --from 130 --to 131") == 0
+    assert not list(Path().rglob("*.damaged*"))
+
+
+@only_0_4_1
+@pytest.mark.parametrize("is_raised", [False, True])
+def test_journals_end_as_they_began_and_send_nothing_again(validator, is_raised):
+    if is_raised:
+        raise_the_protocol()
+    for name, payee, count in [("finished", 121, 10), ("interrupted", 122, 7_000)]:
+        assert run(f"submit {name}.csv --rows {count}") == 0
+        assert results(name, "result") == ["settled"] * count
+        with t.BlockingClient(t.Client.open(".")) as client:
+            assert client.account(payee).balance(asset=t.CASH) == 10**8 + count
+    sent = results("inbox", "envelope")
+    assert run("submit inbox --out advices --names names.csv") == 0
+    assert results("inbox", "envelope") == sent
+
+
+@only_0_4_1
+def test_the_export_goes_on_with_the_same_balances(validator, monkeypatch):
+    monkeypatch.syspath_prepend(ROOT / "tests/old-network")
+    raise_the_protocol()
+    with importlib.import_module("postgres").running() as server:
+        server.query(Path("export.sql").read_text())
+        assert run(f"export --once --postgres {server.url}") == 0
+        others = "FROM balances WHERE account NOT IN (130, 131) ORDER BY 1, 2"
+        before = Path("balances.txt").read_text().splitlines()
+        expected = [line for line in before if not line.startswith(("130|", "131|"))]
+        assert server.query(f"SELECT account, asset, amount {others}").splitlines() == expected

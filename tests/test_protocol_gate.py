@@ -12,7 +12,7 @@ import urllib.request
 import pytest
 
 import tallyrun as t
-from devnet import BINARIES, PATIENCE, ROOT, TALLYRUN, Devnet, eventually
+from devnet import BINARIES, PATIENCE, TALLYRUN, Devnet, eventually, old_release
 from tallyrun.envelope import Content
 
 NEXT = BINARIES / "tallyrun-next"
@@ -122,7 +122,7 @@ def test_a_later_kind_is_malformed_for_every_release_until_the_raise_and_in_hist
     assert post(network, OLD, envelope)["code"] == "malformed"
     for sent, query in [(envelope, ""), (envelope, "&hold=true"), (forged, "")]:
         refusal = post(network, UPGRADED[0], sent, query)
-        assert refusal["code"] == "malformed" and "needs protocol version 3" in refusal["message"]
+        assert refusal["code"] == "malformed" and "needs protocol version 4" in refusal["message"]
         assert refusal["retry_after_ms"], "the raise lifts it"
 
     for validator in (SMUGGLER, OLD):
@@ -134,9 +134,9 @@ def test_a_later_kind_is_malformed_for_every_release_until_the_raise_and_in_hist
     with t.BlockingClient(t.Client(network.genesis, [network.urls[SMUGGLER]])) as client:
         client.submit(client.sign([t.Transfer(PAYER, 300, t.CASH, 1)], [MEMBER]), timeout=PATIENCE)
     last_old_height = certified_height(network, SMUGGLER)
-    govern = [TALLYRUN, "govern", "raise-protocol", "3", "--network", network.folder]
+    govern = [TALLYRUN, "govern", "raise-protocol", "4", "--network", network.folder]
     subprocess.run(govern, check=True)
-    eventually(lambda: network.get(UPGRADED[0], "/v1/status")["protocol"] == 3)
+    eventually(lambda: network.get(UPGRADED[0], "/v1/status")["protocol"] == 4)
 
     result = eventually(lambda: post(network, UPGRADED[0], envelope).get("certified"))["result"]
     assert result["outcomes"] == ["settled", "settled"]
@@ -157,9 +157,7 @@ def test_a_later_kind_is_malformed_for_every_release_until_the_raise_and_in_hist
 
 
 def test_under_protocol_1_the_first_release_comes_to_the_same_of_each_kind_that_2_adds(tmp_path):
-    old = subprocess.check_output([ROOT / "tests/old-network/build-old-release"], text=True).strip()
-    if not old:
-        pytest.skip("git does not have release 0.3.0")
+    old = old_release("0.3.0")
     with Devnet(tmp_path, "--accounts", "1000", "--protocol", "1") as network:
         network.kill(SMUGGLER)
         network.start_in_lab(SMUGGLER, "--liar", "smuggler", "--gang", str(SMUGGLER))
@@ -171,5 +169,20 @@ def test_under_protocol_1_the_first_release_comes_to_the_same_of_each_kind_that_
     # Without the settings that it does not know.
     config = tmp_path / f"validator-{OLD}/config.toml"
     config.write_text(config.read_text().partition("start_wait_ms")[0])
-    audit = subprocess.check_output([f"{old}/tallyrun", "audit", "--json", "--config", config])
+    audit = subprocess.check_output([old, "audit", "--json", "--config", config])
     assert json.loads(audit)["certified"] >= height
+
+
+def test_under_protocol_2_release_0_4_1_comes_to_the_same_of_each_kind_that_3_adds(tmp_path):
+    old = old_release("0.4.1")
+    with Devnet(tmp_path, "--accounts", "1000", "--protocol", "2") as network:
+        network.kill(OLD)
+        network.start(OLD, old)
+        network.wait_until_healthy(OLD)
+        network.kill(SMUGGLER)
+        network.start_in_lab(SMUGGLER, "--liar", "smuggler", "--gang", str(SMUGGLER))
+        # By then each of the eleven kinds has come in each of the three sorts.
+        for validator in (OLD, *UPGRADED):
+            eventually(lambda at=validator: min(gain(network, at, it) for it in BESIDE) >= 11)
+            assert gain(network, validator, FENCE) == 0
+        assert network.get(OLD, "/v1/status")["health"]["healthy"]

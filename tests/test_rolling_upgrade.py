@@ -1,15 +1,16 @@
-"""A network with obligations goes from release 0.4.0 to this one, one validator at a time."""
+"""A network with obligations goes from an earlier release to this one, and then to protocol 3."""
 
-import subprocess
 import threading
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
 import devnet
 import tallyrun as t
 from desk import VENUE, Desk, open_desk
-from devnet import ROOT, eventually
+from devnet import eventually, old_release
 
 SHARE = 5
 OFTEN = {"snapshot_period_ms": 3_000, "delta_period_ms": 500, "snapshot_min_mib": 0}
@@ -36,16 +37,50 @@ def late_side(desk: Desk, member: int) -> t.DatedInstruction:
     return t.Instruction(member, way, member, 3 - member, *terms).dated(desk.date)
 
 
-def test_validators_upgrade_in_turn_under_load_and_each_mixed_quorum_settles(tmp_path, monkeypatch):
-    script = ROOT / "tests/old-network/build-old-release"
-    if not (old := subprocess.check_output([script, "0.4.0"], text=True).strip()):
-        pytest.skip("git does not have release 0.4.0")
-    monkeypatch.setattr(devnet, "TALLYRUN", f"{old}/tallyrun")
+def not_ready(desk: Desk) -> list[int] | None:
+    return (desk.network.get(0, "/v1/status")["next_protocol"] or {}).get("not_ready")
+
+
+def go_back_and_forth(desk: Desk, old: Path, wait_for_a_new_result: Callable[[], None]) -> None:
+    """The old release takes over snapshots, deltas and blocks that this one has written."""
+    network = desk.network
+    upgraded = network.get(3, "/v1/status")["certified"]
+    saved = (network.folder / "validator-3/data/snapshots").glob
+    eventually(lambda: any(int(file.stem) > upgraded for file in saved("*.snapshot")))
+    eventually(lambda: not_ready(desk) == [])
+    network.kill(3)
+    network.start(3, old)
+    eventually(lambda: not_ready(desk) == [3])
+    assert desk.outcome("govern raise-protocol 3") == "unsupported_protocol"
+    # Now the quorum needs it.
+    network.kill(2)
+    wait_for_a_new_result()
+    network.start(2)
+    network.wait_until_healthy(2)
+    network.kill(3)
+    network.start(3)
+    network.wait_until_healthy(3)
+
+
+def raise_the_protocol(desk: Desk) -> None:
+    eventually(lambda: not_ready(desk) == [])
+    assert desk.outcome("govern raise-protocol 3") == "settled"
+    for validator in range(4):
+        eventually(lambda at=validator: desk.network.get(at, "/v1/status")["protocol"] == 3)
+        desk.network.wait_until_healthy(validator)
+
+
+@pytest.mark.parametrize("release", ["0.4.0", "0.4.1"])
+def test_validators_upgrade_in_turn_under_load_and_each_mixed_quorum_settles(
+    tmp_path, monkeypatch, release
+):
+    old = old_release(release)
+    monkeypatch.setattr(devnet, "TALLYRUN", old)
     with open_desk(tmp_path, "--no-settler") as desk, ThreadPoolExecutor(1) as threads:
         network, results, done = desk.network, [], threading.Event()
         # This one will start from a snapshot, and the others from their blocks.
         network.kill(3)
-        network.start(3, f"{old}/tallyrun", history=OFTEN)
+        network.start(3, old, history=OFTEN)
         seller, buyer, payee = desk.empty_accounts(1, 2, 7)
         due = leave_business_open(desk, seller, buyer)
         owed, opened = [desk.owed(member) for member in (1, 3)], desk.client.min_height
@@ -75,6 +110,10 @@ def test_validators_upgrade_in_turn_under_load_and_each_mixed_quorum_settles(tmp
                 network.start(validator)
                 network.wait_until_healthy(validator)
             wait_for_a_new_result()
+            if release == "0.4.1":
+                go_back_and_forth(desk, old, wait_for_a_new_result)
+            raise_the_protocol(desk)
+            wait_for_a_new_result()
         finally:
             done.set()
         load.result()
@@ -90,3 +129,5 @@ def test_validators_upgrade_in_turn_under_load_and_each_mixed_quorum_settles(tmp
         for validator in range(4):
             assert "certified" in network.get(validator, f"/v1/envelopes/{first}?wait=certified")
             assert network.get(validator, "/v1/evidence") == []
+        network.kill(0)
+        assert desk.json(f"audit --config {tmp_path}/validator-0/config.toml")["certified"] > opened

@@ -173,19 +173,19 @@ def test_upgrading_going_back_and_raising_the_protocol(machines):
     for name in FOUNDERS[:3]:
         desk.until("tallyrun status", "3 of 4 are healthy")
         machines[name].run(upgrade)
-    status_says("protocol 2; not ready for 3: dogwood")
+    status_says("protocol 3; not ready for 4: dogwood")
     alder.run(go_back)
-    status_says("protocol 2; not ready for 3: alder, dogwood")
+    status_says("protocol 3; not ready for 4: alder, dogwood")
     assert "unsupported_protocol" in desk.fails(propose.strip(), 3)
     alder.run(upgrade)
-    status_says("protocol 2; not ready for 3: dogwood")
+    status_says("protocol 3; not ready for 4: dogwood")
     assert "unsupported_protocol" in desk.fails(propose.strip(), 3)
     remove = "tallyrun govern change-validators --remove 3 --allow-lower-f"
     motion = re.search(r"new id (\d+)", desk.run(f"{remove} --key chair.key")).group(1)
     desk.run(f"{remove} --motion {motion} --key clerk.key")
     motion = re.search(r"new id (\d+)", desk.run(propose)).group(1)
     desk.run(f"MOTION={motion}\n{approve}")
-    status_says("protocol 3")
+    status_says("protocol 4")
     desk.run(PAY)
 
 

@@ -532,7 +532,6 @@ The letters of these ids name the part that was being tested.
 | [RE17](re17-read-from-before-the-start.md) | in a stall, a restarted validator answered from before its start | fixed |
 | [RE20](re20-pruned-ending.md) | An end that all have pruned is answered as not yet known | fixed |
 | [RE21](re21-refused-for-good-and-served.md) | A height in a gap is refused for good, and then served | fixed |
-| [RE26](re26-lead-that-is-cut-off-after-a-power-cut.md) | After a power cut, a call whose lead was cut off took over 5 s | fixed |
 | [RE27](re27-a-lost-request-and-a-passing-refusal.md) | A call ended early, with neither a result nor a reason | fixed |
 | [W13](w13-expiry-between-epochs.md) | Proofs of expiry waited while epochs ended in quick succession | fixed |
 | [RE22](re22-healthy-after-a-pause.md) | After a pause, a validator is healthy for a moment while far behind | fixed |
@@ -631,7 +630,7 @@ The letters of these ids name the part that was being tested.
 | [LI31](li31-manifest-grows-when-decoded.md) | A false manifest took twelve times its bytes once it was decoded | fixed |
 | [LI24](li24-dripped-recent-results.md) | A liar that alone holds recent results can keep the filling of gaps to itself | **open** |
 | [LI25](li25-sole-holder-with-many-holes.md) | History with over 16 holes, which only one peer holds, is filled in by the hour | **open** |
-| [RE26](re26-lead-that-is-cut-off-after-a-power-cut.md) | After a power cut, a call whose lead is cut off can take just over 5 s | **open** |
+| [RE26](re26-lead-that-is-cut-off-after-a-power-cut.md) | After a power cut, a call whose lead is cut off can take just over 5 s | fixed |
 | [O42](o42-timed-call-of-a-stopped-member.md) | The check from outside timed calls that a quota rightly refused | fixed |
 | [O43](o43-a-plant-without-a-request.md) | One of the check's planted faults could change nothing | fixed |
 | [W1](w1-dividend-to-the-wrong-side.md) | A dividend went to the wrong side of a trade | fixed |

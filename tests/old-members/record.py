@@ -1,4 +1,4 @@
-"""Makes members.tar.xz: a stopped validator of release 0.4.0, and what its members' programs kept.
+"""Records a stopped validator of an earlier release, and what its members' programs kept.
 
 Run it with that release's Python SDK, as `record.py TALLYRUN FOLDER_OF_JARS`. It sets its clock
 back to 2024, so that the archive is of the past on every machine.
@@ -11,14 +11,23 @@ import sys
 import tarfile
 import tempfile
 import time
+import tomllib
 from pathlib import Path
+
+import tomli_w
 
 import tallyrun as t
 from tallyrun._hashing import digest
 
 HERE = Path(__file__).resolve().parent
+sys.path.append(str(HERE.parent / "old-network"))
+
+import postgres  # noqa: E402
+
 NEW_YEAR_S = 1_704_067_200
 DATE_MS = (NEW_YEAR_S + 2 * 86_400) * 1000
+BALANCES = "SELECT account, asset, amount FROM balances ORDER BY 1, 2"
+ISO_EDITS = {"2027-03-01": "2024-01-01", "2027-03-02": "2024-01-03", "birch": "member-1"}
 VENUE = t.SecretKey.development(100)
 GOVERNOR = t.SecretKey(digest("development-governor", b""))
 
@@ -37,7 +46,55 @@ def forget_this_machine() -> None:
     Path("network.json").write_text(json.dumps(network))
 
 
+def submit(binary: str, *words: str, status: int = 0) -> None:
+    assert subprocess.run([binary, "submit", *words]).returncode == status
+
+
+def send_files(binary: str) -> None:
+    """A finished file, one whose journal lacks its last result, and a folder of messages."""
+    for name, payee, count in [("finished", 121, 10), ("interrupted", 122, 7_000)]:
+        rows = f"transfer,120,{payee},USD,0.01\n" * count
+        Path(f"{name}.csv").write_text("kind,from,to,asset,quantity\n" + rows)
+        submit(binary, f"{name}.csv", "--rows", str(count))
+    journal = Path("interrupted.csv.journal")
+    *lines, last = journal.read_text().splitlines(keepends=True)
+    assert last.startswith('{"certified"')
+    journal.write_text("".join(lines))
+    Path("interrupted.results.csv").unlink()
+
+    message = (HERE.parents[1] / "crates/iso20022/samples/sese.023.xml").read_text()
+    for old, new in ISO_EDITS.items():
+        assert old in message, old
+        message = message.replace(old, new)
+    Path("inbox").mkdir()
+    Path("inbox/A-1.xml").write_text(message)
+    Path("names.csv").write_text("kind,name,ledger\nsecurity,US0378331005,S101\n")
+    submit(binary, "inbox", "--out", "advices", "--names", "names.csv")
+
+
+def export(binary: str) -> None:
+    with postgres.running() as server:
+        subprocess.run([binary, "export", "--once", "--postgres", server.url], check=True)
+        Path("export.sql").write_text(server.dump())
+        Path("balances.txt").write_text(server.query(BALANCES))
+
+
+def take_snapshots_and_deltas(binary: str) -> None:
+    config = Path("validator-0/config.toml")
+    settings = tomllib.loads(config.read_text())
+    often = {"snapshot_period_ms": 4_000, "delta_period_ms": 500, "snapshot_min_mib": 0}
+    config.write_text(tomli_w.dumps(settings | {"history": settings.get("history", {}) | often}))
+    saved = Path("validator-0/data/snapshots")
+    with subprocess.Popen([binary, "node", "--config", config]) as validator:
+        while not list(saved.rglob("*.delta")):
+            words = "transfer 1 USD --from 130 --to 131"
+            subprocess.run([binary, *words.split()], check=True)
+        export(binary)
+        validator.terminate()
+
+
 def record(binary: str, jars: str) -> None:
+    version = subprocess.check_output([binary, "--version"], text=True).split()[1]
     words = "devnet --json --dir . --validators 1 --accounts 300 --no-settler"
     with subprocess.Popen([binary, *words.split()], stdout=subprocess.PIPE) as devnet:
         try:
@@ -51,13 +108,15 @@ def record(binary: str, jars: str) -> None:
                 Path("python.envelope").write_bytes(bytes(envelope))
                 Path("python.verdict").write_bytes(bytes(client.submit(envelope)))
                 Path("python.memory").write_bytes(bytes(reader.verifier.memory))
+            send_files(binary)
             heights = {"booked": book_in_java(jars, "PT30S", "booked")}
         finally:
             devnet.terminate()
+    take_snapshots_and_deltas(binary)
     assert book_in_java(jars, "PT2S", "unsent") == 0
     Path("heights.json").write_text(json.dumps(heights))
     forget_this_machine()
-    with tarfile.open(HERE / "members.tar.xz", "w:xz") as archive:
+    with tarfile.open(HERE / f"{version}.tar.xz", "w:xz") as archive:
         for path in sorted(Path().iterdir()):
             archive.add(path)
 

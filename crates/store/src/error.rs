@@ -14,7 +14,9 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     /// It may have existed, but this validator does not hold it.
-    #[error("that part of history is missing at this validator, which may yet fill it in; ask another")]
+    #[error(
+        "that part of history is missing at this validator, which may yet fill it in; ask another"
+    )]
     Pruned,
     /// Nothing is lost: what was appended waits in memory, and a later sync may succeed.
     #[error("no space is left for {}; free some, or set a retention budget", .0.display())]

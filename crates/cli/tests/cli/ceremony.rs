@@ -139,7 +139,7 @@ fn a_network_begins_with_the_newest_protocol_unless_the_first_is_asked_for() {
     prepare(&shell);
     let assemble = format!("{ASSEMBLE} --validators alder.json birch.json");
     let newest = shell.json(&assemble);
-    assert_eq!(newest["protocol"], 2);
+    assert_eq!(newest["protocol"], 3);
     let first = shell.json(&format!("{assemble} --protocol 1"));
     assert_ne!(first["network"], newest["network"]);
     let genesis = shell.read("genesis.json");

@@ -75,8 +75,8 @@ impl Replay {
             ["reply", name, role, validator, ref answer @ ..] => {
                 let (delivery, asked) = self.named.get_mut(name).unwrap();
                 let attempt = asked.iter().rfind(|it| name_of(it) == format!("{role} {validator}"));
-                let next =
-                    delivery.replied(&mut self.roster, *attempt.unwrap(), reply(answer), now);
+                let Some(&attempt) = attempt else { return "no such request".into() };
+                let next = delivery.replied(&mut self.roster, attempt, reply(answer), now);
                 self.poll(name, next, now)
             }
             ["lookup", name] => {

@@ -1,4 +1,4 @@
-//! Puts envelopes into its lane that only the next protocol version has: 2, or else the made-up one of rehearsals.
+//! Puts envelopes into its lane that only the next protocol version has: 2 or 3, or else the made-up one of rehearsals.
 //!
 //! Until the network has been raised to that, every release must step over them alike. Each travels beside
 //! a true payment, which is lost if a release takes its neighbour for a reason to drop the batch.
@@ -48,9 +48,13 @@ impl Lie for Smuggler {
         };
         let later = match rogue.committee.record().protocol {
             1 => Entry::new(of_protocol_2(self.sent, rogue.now.wall + LIFETIME_MS)),
+            2 => Entry::new(of_protocol_3(self.sent, rogue.now.wall + LIFETIME_MS)),
             _ => transfer(FENCE, 0),
         };
-        let mut entries = vec![later; made_up];
+        // A turn comes only first, and an id heads its group.
+        let is_single = matches!(later.transaction, Transaction::Turn(_) | Transaction::Once(_));
+        let later = Entry { linked: matches!(later.transaction, Transaction::Once(_)), ..later };
+        let mut entries = vec![later; if is_single { 1 } else { made_up }];
         entries.push(transfer(FENCE, 1));
         let smuggled = content(rogue, entries);
         let signed = match sort {
@@ -93,6 +97,46 @@ fn of_protocol_2(nth: usize, settle_at: Timestamp) -> Transaction {
             currency,
         }),
         _ => Transaction::InstructDated(instruction.dated(Dated::on(settle_at)).into()),
+    }
+}
+
+/// The same for the next. Their number has no factor in common with that of the sorts.
+fn of_protocol_3(nth: usize, until: Timestamp) -> Transaction {
+    let (member, other) = (development::member_of(PAYER), PartyId(1));
+    let (account, asset, quantity) = (PAYER, AssetId::CASH, 1);
+    let name = || "smuggled".parse().expect("it is short");
+    match nth % 11 {
+        0 => {
+            let turn =
+                Turn { party: member, name: name(), after: Digest::ZERO, note: Note(vec![]) };
+            Transaction::Turn(turn.into())
+        }
+        1 => {
+            let id = "smuggled".parse().expect("it is short");
+            Transaction::Once(Once { party: member, id, until }.into())
+        }
+        2 => {
+            Transaction::Withhold(Withholding { member, obligation: Digest::ZERO, on: true }.into())
+        }
+        3 => Transaction::RequireConsent(ConsentRule { account, on: true }),
+        4 => Transaction::Line(LineTerms { member, other, credit: Some(1), existing: true }.into()),
+        5 => Transaction::RequireLines(LineRule { member, on: true }),
+        6 => Transaction::AppointPoster(PosterAppointment { member, poster: Some(other) }),
+        7 => {
+            let (quotes, remove) = (Vec::new(), vec![asset]);
+            Transaction::Prices(
+                PriceUpdate { member, number: 1, good_until: until, quotes, remove }.into(),
+            )
+        }
+        8 => Transaction::Pledge(Pledge { account, creditor: other, asset, quantity }.into()),
+        9 => {
+            let release = PledgeRelease { account, creditor: other, asset, quantity, to: account };
+            Transaction::Release(release.into())
+        }
+        _ => {
+            let decision = Decision::CloseOut { defaulter: member, survivor: other };
+            Transaction::Propose { decision: decision.into() }
+        }
     }
 }
 

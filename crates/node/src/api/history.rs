@@ -311,5 +311,8 @@ fn lacks(shared: &Shared, height: Height) -> Problem {
 
 fn pruned(shared: &Shared) -> Problem {
     let held = shared.history.whole_heights();
-    refuse(Code::Pruned, format!("{}. Of the chain's heights it holds {held}", store::Error::Pruned))
+    refuse(
+        Code::Pruned,
+        format!("{}. Of the chain's heights it holds {held}", store::Error::Pruned),
+    )
 }

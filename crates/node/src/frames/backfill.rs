@@ -53,7 +53,7 @@ pub enum Wanted {
     /// The [`CheckpointProof`] of the highest of these heights at which the peer could begin a page.
     /// With it the asker can go on below a height that nobody holds.
     Foothold,
-    /// A page without blocks and batches. Releases before 0.4.1 ignore this request, and those below.
+    /// A page without blocks and batches.
     Results,
     /// The block at `top` that has this id, and its QC if that is known, in one reply. It may be stranded.
     Block(Digest),

@@ -23,7 +23,7 @@ impl Filler {
     pub(super) fn fetch_recent_results(&self) -> Result<()> {
         let Some(last) = self.certification.last_executed() else { return Ok(()) };
         let since = self.history.recent_since(last.height, last.time, self.min_results_ms);
-        let mut peers = self.current_peers();
+        let mut peers = self.peers(true);
         let gaps = self.history.with_results().gaps().into_iter();
         for gap in gaps.filter(|gap| *gap.end() < last.height) {
             // A log of results grows upwards, though each page comes from the top down.
