@@ -638,3 +638,4 @@ The letters of these ids name the part that was being tested.
 | [O44](o44-a-clock-hides-a-start.md) | The check from outside blames a starting validator whose clock is wrong | fixed |
 | [O45](o45-the-check-sends-nothing.md) | Among 100 validators, the check from outside sent nothing for 5 s and blamed the network | fixed |
 | [O46](o46-a-new-client-meets-a-fault.md) | The check from outside timed clients that could not yet confirm the epoch | fixed |
+| [W7 to W9](w7-console-says-what-is-not-so.md) | The console said what was not so | fixed |

@@ -17,14 +17,28 @@ export function usePass(pasted) {
   sessionStorage.setItem("pass", pasted.trim().slice(0, LONGEST_PASS).replaceAll(/[^ -~]/g, "?"));
 }
 
+async function fetchText(path, pass) {
+  try {
+    const response = await fetch(path, {
+      headers: pass ? { Authorization: `Bearer ${pass}` } : {},
+      signal: AbortSignal.timeout(TIMEOUT_MS),
+    });
+    return { response, text: await response.text() };
+  } catch (cause) {
+    const isLate = cause.name === "TimeoutError";
+    throw new Error(isLate ? `no answer came within ${TIMEOUT_MS / 1000} s` : "the connection failed", { cause });
+  }
+}
+
+/** It throws a `Refusal` if the validator gives a reason. */
 async function request(path) {
   const pass = sessionStorage.getItem("pass");
-  const response = await fetch(path, {
-    headers: pass ? { Authorization: `Bearer ${pass}` } : {},
-    signal: AbortSignal.timeout(TIMEOUT_MS),
-  });
-  if (response.ok) return response.text();
-  const problem = await response.json();
+  const { response, text } = await fetchText(path, pass);
+  if (response.ok) return text;
+  if (!response.headers.get("Content-Type")?.includes("json")) {
+    throw new Error(`a proxy answered with the status ${response.status}`);
+  }
+  const problem = JSON.parse(text);
   if (pass && problem.code === "forbidden") {
     problem.message = `the pass was refused (${problem.message}). Paste a valid one, without quotes`;
   }
@@ -40,13 +54,17 @@ export async function metrics() {
   return new Map(Array.from(samples, ([, name, value]) => [name, Number(value)]));
 }
 
-/** Calls `step` for ever, but not while nobody is looking. */
-export async function every(periodMs, step) {
-  for (;;) {
-    const pause = new Promise((resolve) => setTimeout(resolve, periodMs));
-    if (!document.hidden) await step();
-    await pause;
-  }
+let network;
+
+/** If the address now serves another network, nothing that the page holds is true of it, so the page begins anew. */
+export async function readStatus() {
+  const status = await get("v1/status");
+  network ??= status.network;
+  if (status.network === network) return status;
+  document.body.hidden = true;
+  document.title = "Tallyrun";
+  location.reload();
+  return new Promise(() => {});
 }
 
 export const checkpointOf = ({ links, certificate }) => links[0] ?? certificate.checkpoint;

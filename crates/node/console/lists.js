@@ -46,8 +46,9 @@ export async function listsOf(member) {
   return { listed, own, others };
 }
 
-export const areComplete = ({ listed, own, others }) =>
-  [listed, own, others].every((list) => list.length < MOST_ITEMS);
+export const isComplete = (list) => list.length < MOST_ITEMS;
+
+export const areComplete = ({ listed, own, others }) => [listed, own, others].every(isComplete);
 
 /** Long lists are read less often. */
 export const pauseMsAfter = ({ listed, own, others }) =>

@@ -1,10 +1,13 @@
 // Polls the validator and keeps the page current.
 
-import { every, get, metrics, usePass } from "./api.js";
+import { get, metrics, readStatus, usePass } from "./api.js";
+import { announce, announceFailure, every, onPause } from "./banner.js";
 import { chart } from "./charts.js";
 import { diagnose, nameOf } from "./diagnosis.js";
-import { distrustLookup, isEnvelopeId, refreshLookup, showLatest, showLookup } from "./ledger.js";
+import { isId } from "./ids.js";
+import { showLatest } from "./ledger.js";
 import { showLinks } from "./links.js";
+import { distrustLookup, refreshLookup, showLookup } from "./lookup.js";
 import { recordTurns, showPipeline, showValidators } from "./network.js";
 import { $, html, onSubmit, show } from "./page.js";
 import { showLeaders, showStandings, showTimeouts } from "./standing.js";
@@ -18,7 +21,7 @@ const LOOKUP_PERIOD_MS = 2000;
 const seen = { polls: 0, committedAt: 0 };
 
 async function poll() {
-  const status = await get("v1/status");
+  const status = await readStatus();
   if (seen.polls % SLOW_EVERY === 0) {
     [seen.validators, seen.metrics] = await Promise.all([get("v1/validators"), metrics()]);
     recordTurns(seen.validators);
@@ -40,22 +43,19 @@ async function poll() {
   announce(diagnose({ ...seen, stalledS: (performance.now() - seen.committedAt) / 1000 }));
 }
 
-function announce({ level, title, detail }, stale = false) {
-  $("main").classList.toggle("stale", stale);
-  $("#diagnosis").dataset.level = level;
-  show($("#diagnosis"), html("strong", {}, title), html("span", {}, detail));
-  document.title = `${title} · Tallyrun`;
+function distrust() {
+  seen.polls = 0;
+  distrustLookup();
 }
 
 function unreachable(error) {
-  distrustLookup();
-  const detail = `What is shown below is old. Try another validator's console. (${error.message})`;
-  announce({ level: "bad", title: "This validator is not answering", detail }, true);
+  distrust();
+  announceFailure(error);
 }
 
 onSubmit($("#lookup"), ({ kind, id }) => {
   const plain = kind === "member" ? id.trim() : id.replaceAll(/[\s,]/g, "");
-  const target = `#${isEnvelopeId(plain) ? "envelope" : kind}/${encodeURIComponent(plain)}`;
+  const target = `#${isId(plain) ? "id" : kind}/${encodeURIComponent(plain)}`;
   if (location.hash === target) showLookup();
   location.hash = target;
 });
@@ -63,7 +63,7 @@ onSubmit($("#pass"), ({ pass }) => {
   usePass(pass);
   showLookup();
 });
-addEventListener("hashchange", showLookup);
+onPause(distrust);
 
 showLookup();
 every(STATUS_PERIOD_MS, () => poll().catch(unreachable));

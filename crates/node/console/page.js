@@ -1,7 +1,5 @@
 // Builds elements and formats numbers. Text from the network is only ever a text node.
 
-const MAX_ROWS = 500;
-
 export const $ = (selector) => document.querySelector(selector);
 
 function fill(element, attributes, children) {
@@ -19,7 +17,12 @@ export const svg = (tag, attributes, ...children) =>
 /** Leaves an unchanged element alone, which keeps the reader's selection. */
 export function show(element, ...children) {
   const fresh = html("div", {}, children);
-  if (fresh.innerHTML !== element.innerHTML) element.replaceChildren(...fresh.childNodes);
+  if (fresh.innerHTML === element.innerHTML) return;
+  const focused = element.contains(document.activeElement) && document.activeElement.closest("button[data-table]");
+  element.replaceChildren(...fresh.childNodes);
+  // Whoever turns pages with the keyboard stays on the button.
+  const isSame = (button) => button.dataset.table === focused.dataset.table && button.textContent === focused.textContent;
+  if (focused) [...element.querySelectorAll("button")].find(isSame)?.focus();
 }
 
 export const count = (value) => value.toLocaleString("en-US", { maximumFractionDigits: 0 });
@@ -40,25 +43,14 @@ export function size(bytes) {
 /** Anybody can name a time beyond those that a date can stand for. */
 export const date = (ms) => new Date(Number(ms)).toJSON()?.replace(/\.\d+/, "") ?? "never";
 
+/** A text that its writer may have made long, and that must not push other columns out of view. */
+export const wrapped = (text) => html("span", { class: "breaks" }, text);
+
 export const words = (name) => name.replaceAll("_", " ");
 
 export const capitalize = (text) => text[0].toUpperCase() + text.slice(1);
 
 export const sentence = (text) => `${capitalize(text)}.`;
-
-export function table(heads, rows, total = rows.length) {
-  const row = (tag) => (cells) =>
-    html(
-      "tr",
-      {},
-      cells.map((cell) => html(tag, {}, cell)),
-    );
-  const more = total - Math.min(rows.length, MAX_ROWS);
-  return [
-    html("table", {}, row("th")(heads), rows.slice(0, MAX_ROWS).map(row("td"))),
-    more > 0 ? html("p", { class: "quiet" }, `And ${count(more)} more.`) : [],
-  ];
-}
 
 export function onSubmit(form, act) {
   form.addEventListener("submit", (event) => {

@@ -1,6 +1,6 @@
 // Reads all that the validator has on one member.
 
-import { WAIT, checkpointOf, get } from "../api.js";
+import { WAIT, checkpointOf, readStatus } from "../api.js";
 import { assetsOf, learnAssets } from "../assets.js";
 import { listsOf, obligationsOf, patiently } from "../lists.js";
 
@@ -39,7 +39,7 @@ export class Books {
   /** `earlier` are the same member's books, if there are any. */
   static async read(member, parties, earlier) {
     const [status, lists, notices] = await Promise.all([
-      get("v1/status"),
+      readStatus(),
       listsOf(member),
       lastNotices(member, Number(parties[member].notices), earlier?.notices ?? []),
     ]);

@@ -1,8 +1,10 @@
 // Keeps a member's page current. Its address has the member and the search, so that a fail can be linked to.
 
-import { every, get, usePass } from "../api.js";
-import { MOST_ITEMS, areComplete, findMember, patiently, pauseMsAfter } from "../lists.js";
+import { get, readStatus, usePass } from "../api.js";
+import { announce, announceFailure, every, onPause } from "../banner.js";
+import { MOST_ITEMS, areComplete, findMember, pauseMsAfter } from "../lists.js";
 import { $, count, html, onSubmit, plural, sentence, show } from "../page.js";
+import { forgetPages, onPaging } from "../paging.js";
 import { Books } from "./books.js";
 import { Desk, moment } from "./tables.js";
 
@@ -16,15 +18,17 @@ let readAgainAt = 0;
 let drawings = 0;
 
 async function refresh() {
-  const [parties, { health }] = await Promise.all([get("v1/parties"), get("v1/status")]);
+  // A validator gives its status even when it refuses all else.
+  const { health, time } = await readStatus();
+  const parties = await get("v1/parties");
   $("#pass").hidden = true;
   const member = findMember(parties, chosen);
   offer(parties, member);
   if (member === undefined) {
     const title = chosen ? `There is no member ${chosen}` : "Choose a member";
-    return announce("unknown", title, "This page then shows its fails, obligations and positions.");
+    return announce({ level: "unknown", title, detail: "This page then shows its fails, obligations and positions." });
   }
-  if (Date.now() >= readAgainAt) {
+  if (Date.now() >= readAgainAt || time >= desk.tomorrow) {
     desk = await Desk.of(await Books.read(member, parties, desk?.books));
     await draw();
     readAgainAt = Date.now() + pauseMsAfter(desk.books);
@@ -50,41 +54,37 @@ async function draw() {
 
 /** The arguments are current, while the books can be older. */
 function summarise(health, party) {
-  const { books, fails, needs, mayNeedMore, today } = desk;
+  const { books, fails, needs, mayNeedMore, today, hasAllFails, hasAllOfToday } = desk;
   const hasNews = party.notices !== books.parties[books.member].notices;
   const mayLack = needs.length > 0 || mayNeedMore;
   const isTroubled = party.suspended || mayLack || !areComplete(books) || !health.healthy || hasNews;
   const details = [
     party.suspended && "This member is suspended.",
     needs.length > 0 && `${plural(needs.length, "position")} to fund.`,
-    `${count(today.length)} still to settle today.`,
+    hasAllFails && `${hasAllOfToday ? "" : "At least "}${count(today.length)} still to settle today.`,
     !areComplete(books) && `Only the first ${count(MOST_ITEMS)} of each list are counted and searched.`,
     `As of ${moment(books.status.time)} UTC.`,
     hasNews && "There are newer notices, which the next reading will show.",
     !health.healthy && `This validator is not healthy: ${health.reason}.`,
   ];
   const level = fails.length > 0 ? "bad" : isTroubled ? "warning" : "good";
-  const state = fails.length > 0 ? plural(fails.length, "fail") : "no fails";
-  announce(level, `${books.nameOf(books.member)}: ${state}`, details.filter(Boolean).join(" "));
+  const state = fails.length > 0 ? `${hasAllFails ? "" : "at least "}${plural(fails.length, "fail")}` : "no fails";
+  announce({ level, title: `${books.nameOf(books.member)}: ${state}`, detail: details.filter(Boolean).join(" ") });
 }
 
-function announce(level, title, detail, isStale = false) {
-  $("main").classList.toggle("stale", isStale);
-  $("#diagnosis").dataset.level = level;
-  show($("#diagnosis"), html("strong", {}, title), html("span", {}, detail));
-  document.title = `${title} · Tallyrun`;
+function distrust() {
+  readAgainAt = 0;
 }
 
 function failed(error) {
-  readAgainAt = 0;
+  distrust();
   if (error.code === "forbidden") {
     $("#pass").hidden = false;
     $("#books").hidden = true;
     desk = undefined;
-    return announce("warning", "A read pass is needed", sentence(error.message));
+    return announce({ level: "warning", title: "A read pass is needed", detail: sentence(error.message) });
   }
-  const detail = `What is shown below is old. Try another validator's console. (${error.message})`;
-  announce("bad", "This validator is not answering", detail, true);
+  announceFailure(error);
 }
 
 $("#member").addEventListener("change", ({ target }) => {
@@ -94,6 +94,7 @@ $("#search").value = address.searchParams.get("search") ?? "";
 $("#search").addEventListener("input", ({ target }) => {
   address.searchParams.set("search", target.value);
   history.replaceState(null, "", address);
+  forgetPages();
   draw().catch(failed);
 });
 $("#further input").value = localStorage.getItem(savedAccounts) ?? "";
@@ -102,5 +103,7 @@ onSubmit($("#further"), ({ accounts }) => {
   draw().catch(failed);
 });
 onSubmit($("#pass"), ({ pass }) => usePass(pass));
+onPaging(() => draw().catch(failed));
+onPause(distrust);
 
 every(PERIOD_MS, () => refresh().catch(failed));

@@ -1,19 +1,22 @@
 // The tables of a member's page. Each shows those of its rows that have all the words searched for.
 
 import { amount, symbol, symbols } from "../assets.js";
-import { MOST_ITEMS } from "../lists.js";
-import { count, date, html, table, words } from "../page.js";
+import { MOST_ITEMS, isComplete } from "../lists.js";
+import { count, date, html, words, wrapped } from "../page.js";
+import { pageOf, pagedTable, table } from "../paging.js";
 import { fundingNeeds, gains, reasons } from "./debts.js";
 
 const ROWS = 50;
+/** Of one account, so that a large one hides no other. */
+const HOLDINGS = 10;
 const MOST_ACCOUNTS = 200;
 const DAY_MS = 86_400_000;
 const ABOUT_NETS = "Nets keep no references or trade ids. Find them by counterparty, account or symbol.";
 const MAY_NEED_MORE = "Trades matched during this reading, so it is not exact, and more may be needed.";
 
-const quiet = (...text) => html("p", { class: "quiet" }, text);
-const figure = (...text) => html("span", { class: "amount" }, text);
-const toned = (level, text) => html("span", { "data-level": level }, text);
+export const quiet = (...text) => html("p", { class: "quiet" }, text);
+export const figure = (...text) => html("span", { class: "amount" }, text);
+export const toned = (level, text) => html("span", { "data-level": level }, text);
 const lines = (all) => all.map((line) => html("div", {}, line));
 export const moment = (ms) => date(ms).replace("T", " ").replace("Z", "");
 
@@ -35,8 +38,9 @@ function matching(rows, terms, textsOf) {
   });
 }
 
-function listing(heads, rows, cellsOf, none) {
-  return rows.length === 0 ? quiet(none) : table(heads, rows.slice(0, ROWS).map(cellsOf), rows.length);
+export function listing(name, heads, items, cellsOf, none, isWhole = true) {
+  if (items.length > 0) return pagedTable({ name, heads, items, cellsOf, size: ROWS, isWhole });
+  return quiet(none, isWhole ? "" : ` There may be some after the first ${count(MOST_ITEMS)}, which this page reads.`);
 }
 
 /** An obligation or an instruction from the member's side is a *deal*. */
@@ -121,7 +125,7 @@ const textsOfDeal = (deal) => [
   ...deal.assets.map(symbol),
 ];
 
-function dealTable(deals, none, { when = "Settles, UTC", last = "Status", status }) {
+function dealTable(deals, none, { name, isWhole, when = "Settles, UTC", last = "Status", status }) {
   const moved = (deal, sign) => {
     const moves = deal.moves.filter(({ gain }) => sign * gain > 0n);
     const where = (account) =>
@@ -129,9 +133,9 @@ function dealTable(deals, none, { when = "Settles, UTC", last = "Status", status
     return figure(lines(moves.map(({ account, asset, gain }) => [amount(sign * gain, asset), where(account)])));
   };
   const cellsOf = (deal) => [
-    deal.reference,
-    deal.trade,
-    deal.counterparty,
+    wrapped(deal.reference),
+    wrapped(deal.trade),
+    wrapped(deal.counterparty),
     deal.accounts.join(", "),
     moved(deal, -1n),
     moved(deal, 1n),
@@ -140,7 +144,8 @@ function dealTable(deals, none, { when = "Settles, UTC", last = "Status", status
     html("code", {}, deal.id ?? ""),
   ];
   const terms = ["Reference", "Trade", "Counterparty", "Account", figure("We give"), figure("We get")];
-  return listing([...terms, when, last, deals.some(({ id }) => id) ? "Obligation" : ""], deals, cellsOf, none);
+  const heads = [...terms, when, last, deals.some(({ id }) => id) ? "Obligation" : ""];
+  return listing(name, heads, deals, cellsOf, none, isWhole);
 }
 
 /** All that is worked out once for each reading of the books. */
@@ -151,10 +156,14 @@ export class Desk {
     );
     const tomorrow = (Math.floor(books.status.time / DAY_MS) + 1) * DAY_MS;
     const open = owed.filter(({ obligation }) => !obligation.due_since);
-    const hasAllOfToday = owed.length < MOST_ITEMS || owed.at(-1).time >= tomorrow;
+    // The list is in the order of falling due.
+    const hasAllFails = isComplete(owed) || open.length > 0;
+    const hasAllOfToday = isComplete(owed) || owed.at(-1).time >= tomorrow;
     const ofOthers = books.others.filter(({ instruction }) => instruction.member !== books.member);
     return Object.assign(new Desk(), {
       books,
+      tomorrow,
+      hasAllFails,
       hasAllOfToday,
       ...(hasAllOfToday ? await fundingNeeds(tomorrow, books) : { needs: [] }),
       fails: owed.filter(({ obligation }) => obligation.due_since),
@@ -170,30 +179,34 @@ export class Desk {
     const none = search.trim() ? "Nothing matches the search." : "None.";
     const terms = termsOf(search, this.books.parties);
     const found = (deals) => matching(deals, terms, textsOfDeal);
-    const searched = (deals, columns) => {
+    const searched = (name, isWhole, columns) => {
+      const deals = this[name];
       const shown = found(deals);
       const hidesNets = deals.some(isNet) && !shown.some(isNet);
-      return [dealTable(shown, none, columns), hidesNets ? quiet(ABOUT_NETS) : []];
+      return [dealTable(shown, none, { name, isWhole, ...columns }), hidesNets ? quiet(ABOUT_NETS) : []];
     };
-    const fails = found(this.fails);
-    const sides = fails.slice(0, ROWS).flatMap(({ obligation }) => [obligation.low, obligation.high]);
+    const { listed, own, others } = this.books;
+    const fails = pageOf("fails", found(this.fails), ROWS).shown;
+    const sides = fails.flatMap(({ obligation }) => [obligation.low, obligation.high]);
     await this.books.readAccounts(sides.map(({ account }) => account));
     const accounts = await this.#ownAccounts(furtherAccounts);
+    // The reader may have turned the page meanwhile, and that drawing takes the place of this one.
+    if (pageOf("fails", found(this.fails), ROWS).shown[0] !== fails[0]) return undefined;
     const strange = [...new Set(furtherAccounts)].slice(0, MOST_ACCOUNTS).filter((id) => !accounts.includes(id));
     const total = count(Number(this.books.parties[this.books.member].used.accounts));
     const whileOpen = { status: (deal) => lines(["matched", ...this.#marks(deal, ["waived", "stopped"])]) };
     return {
-      "#fails > div": searched(this.fails, { last: "Reason", status: (deal) => this.#why(deal) }),
+      "#fails > div": searched("fails", this.hasAllFails, { last: "Reason", status: (deal) => this.#why(deal) }),
       "#funding > div": this.#funding(terms, none),
-      "#today > div": searched(this.today, whileOpen),
+      "#today > div": searched("today", this.hasAllOfToday, whileOpen),
       "#positions > div": [
         this.#positions(accounts, terms, none),
         strange.length > 0 ? quiet(`This member has no account ${strange.join(", ")}.`) : [],
       ],
       "#positions small": `${accounts.length} of ${total} accounts: those named on this page, and those you add`,
-      "#unmatched > div": searched(this.unmatched, {}),
-      "#later > div": searched(this.later, whileOpen),
-      "#lately > div": searched(this.lately, { when: "When, UTC" }),
+      "#unmatched > div": searched("unmatched", isComplete(own) && isComplete(others), {}),
+      "#later > div": searched("later", isComplete(listed), whileOpen),
+      "#lately > div": searched("lately", true, { when: "When, UTC" }),
     };
   }
 
@@ -223,8 +236,8 @@ export class Desk {
     ];
     const rows = matching(this.needs, terms, ({ account, asset }) => [account, symbol(asset)]);
     const heads = ["Account", ...["Gives", "Gets", "Has", "Needs"].map((head) => figure(head))];
-    if (!this.mayNeedMore) return listing(heads, rows, cellsOf, none);
-    return [listing(heads, rows, cellsOf, "None for certain."), quiet(MAY_NEED_MORE)];
+    if (!this.mayNeedMore) return listing("funding", heads, rows, cellsOf, none);
+    return [listing("funding", heads, rows, cellsOf, "None for certain."), quiet(MAY_NEED_MORE)];
   }
 
   /** The ledger keeps no list of a member's accounts, which can be millions. */
@@ -237,10 +250,11 @@ export class Desk {
   }
 
   #positions(ids, terms, none) {
-    const all = ids.flatMap((id) => {
-      const { holdings } = this.books.account(id);
-      return [...(holdings.size > 0 ? holdings : [[0, 0n]])].map(([asset, units]) => ({ account: id, asset, units }));
-    });
+    const holdingsOf = (account) => {
+      const { holdings } = this.books.account(account);
+      const all = [...(holdings.size > 0 ? holdings : [[0, 0n]])].map(([asset, units]) => ({ account, asset, units }));
+      return matching(all, terms, ({ asset }) => [account, symbol(asset)]);
+    };
     const cellsOf = ({ account, asset, units }) => {
       const available = this.books.available(account, asset);
       return [
@@ -250,7 +264,14 @@ export class Desk {
         figure(amount(available, asset)),
       ];
     };
-    const rows = matching(all, terms, ({ account, asset }) => [account, symbol(asset)]);
-    return listing(["Account", figure("Balance"), figure("Of which held"), figure("Available")], rows, cellsOf, none);
+    const rowsOf = (holdings) => {
+      const { shown, pager } = pageOf(`account ${holdings[0].account}`, holdings, HOLDINGS);
+      return shown.map(cellsOf).concat(pager);
+    };
+    const accounts = ids.map(holdingsOf).filter((holdings) => holdings.length > 0);
+    if (accounts.length === 0) return quiet(none);
+    const { shown, pager } = pageOf("accounts", accounts, ROWS);
+    const heads = ["Account", figure("Balance"), figure("Of which held"), figure("Available")];
+    return [table(heads, shown.flatMap(rowsOf)), pager];
   }
 }

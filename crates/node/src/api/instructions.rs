@@ -2,7 +2,7 @@
 
 use serde::Deserialize;
 use tallyrun_protocol::{
-    CertifiedNotice, Digest, Height, Notice, PartyId,
+    CertifiedNotice, Digest, Height, Notice, Obligation, PartyId,
     api::{Code, NOTICES_PAGE_BYTES, PendingInstruction, PendingSide, Problem, Whose},
     codec,
 };
@@ -21,6 +21,7 @@ use crate::{certification::ExecutedBlock, clients::problem::refuse};
 #[serde(default)]
 pub(crate) struct Params {
     from: u64,
+    member: Option<PartyId>,
     whose: Whose,
     dated: bool,
     height: Height,
@@ -53,9 +54,10 @@ pub(crate) async fn pending(
 pub(crate) async fn ending(
     caller: Caller,
     Path(id): Path<Digest>,
-    Query(Params { timeout_ms, .. }): Query<Params>,
+    Query(Params { member, timeout_ms, .. }): Query<Params>,
 ) -> Reply {
     caller.shared.answering()?;
+    let id = member.map_or(id, |member| Obligation::id_of_end(id, member));
     let ended = timeout_at(timeout_ms.deadline(), ended(&caller, id)).await;
     caller.shared.answering()?;
     Ok(caller.format.reply(&ended.ok().transpose()?))
