@@ -66,6 +66,7 @@ does not have was measured on one of those.
 | [Motions, governors and seats](governance.md) | A decision closes the open motions on its subject, and a seat can end only a few epochs. |
 | [Envelopes in groups](groups.md) | A busy client sends submissions, holds and inquiries up to 256 to a request, and gets a stream of reports. |
 | [Limits on the API](api-limits.md) | A client's address is charged for the time and memory that it uses, not for the number of its requests. |
+| [The sending engine](sending-engine.md) | Files, folders and outboxes send turns through one library, eight at a time, and stop when their journal is behind the ledger. |
 | [Bulk files](bulk-files.md) | Each envelope is written to a journal file before it is sent, so that a second run pays nothing twice. |
 | [Rows that may be misread](doubtful-rows.md) | Stricter rules for bulk files only refuse, and only a file that has not begun, so nobody mends one and pays twice. |
 | [Asking around](asking-around.md) | A client believes an epoch once more than a third of its addresses have confirmed it within the hour. |

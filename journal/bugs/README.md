@@ -590,7 +590,7 @@ The letters of these ids name the part that was being tested.
 | [U4](u4-half-a-linked-group.md) | the SDKs sign a linked group that settles by half | fixed |
 | [U5](u5-a-cut-between-rows.md) | A bulk file that is cut between two rows passes for whole | open |
 | [U6](u6-again-sent-a-message-beside-its-correction.md) | `--again` sent a rejected message beside its correction | fixed |
-| [U7](u7-a-copied-file-pays-again.md) | A copied or renamed bulk file pays again | open |
+| [U7](u7-a-copied-file-pays-again.md) | A copied or renamed bulk file pays again | fixed |
 | [U8](u8-expiry-after-pruning.md) | once f+1 validators have pruned an envelope's time, its expiry cannot be proven | open |
 | [U9](u9-gains-that-no-settler-sees.md) | a member can collect a gain, and fail a loss that falls due later | open |
 | [U10](u10-a-stop-waives-honest-trades.md) | a program's stop of a thief's booking also waives the net's honest trades | fixed |
@@ -618,6 +618,7 @@ The letters of these ids name the part that was being tested.
 | [FI115](fi115-mended-date-that-lies-ahead.md) | An old journal trusts a settlement date that has been mended since | open |
 | [FI116](fi116-one-validator-hid-a-part.md) | One validator hid a part from a confirmation | fixed |
 | [W2](w2-refused-correction.md) | A refused correction let its original go | fixed |
+| [W6](w6-ids-from-a-spreadsheet.md) | Ids that a spreadsheet had spoilt were signed | fixed |
 | [F10](f10-modules-share-a-count.md) | Tests of folders ran out of members if one process ran two of their modules | fixed |
 | [RE25](re25-locked-out-after-an-outage.md) | After an outage, a client that paid steadily never got through again | fixed |
 | [CL59](cl59-follower-goes-back.md) | Python's follower went back to its last transaction, and died if that was pruned | fixed |

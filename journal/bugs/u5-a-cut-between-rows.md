@@ -11,7 +11,9 @@ And the whole file, under another name, [no longer pays the first rows again](u7
 
 **Cost.** A file whose last column is a reference must end its last line.
 
-**What is left.** The rows before the cut are paid truly, and the status is 0.
+**Counted files.** A first row of the kind `file` states the number of rows, so any cut between two shows: `test_a_counted_file_that_is_cut_between_rows_pays_nothing`. Real networks that are founded under protocol 3 refuse a file without a count.
+
+**What is left.** On other networks the rows before the cut of an uncounted file are paid truly, with a warning, and the status is 0. `tallyrun recover` lets the whole file go on from there.
 
 **Why no default can mend it.** Let W be a whole file of two rows, and C a file of three that is cut after the same two. Their bytes are equal, and so is all else that the command can read. So it takes both or refuses both.
 To refuse both is to refuse every file that the manual has ever shown.

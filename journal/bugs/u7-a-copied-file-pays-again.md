@@ -1,17 +1,17 @@
 # U7: A copied or renamed bulk file pays again
 
-State: open
+State: fixed
 
 **Who found it.** The manual gave it as a limit.
 
 **Cause.** Only the journal beside a file, under the file's name, said that it had been sent.
 
-**What is mended.** A file without a journal is refused if a journal in its folder has its hash, or if this user has submitted one that begins with the same rows. The second goes by the rows as they were read, so other line ends do not matter.
+**What 0.4.1 mended.** A file without a journal is refused if a journal in its folder has its hash, or if this user has submitted one that begins with the same rows. The second goes by the rows as they were read, so other line ends do not matter.
 Of copies that are submitted at once, one is paid. `tests/test_repeated_files.py` shows each, and fails without the fix.
 
 **Cost.** Rows that are meant to be paid again need `--another`. Each file leaves up to 2 KB in the user's state folder.
 
-**What is left.** A copy that another user or machine submits from another folder is paid. That run has only the file and the ledger.
+**What was left.** A copy that another user or machine submitted from another folder was paid. That run had only the file and the ledger.
 
 | Option | Verdict |
 |---|---|
@@ -23,4 +23,6 @@ Of copies that are submitted at once, one is paid. `tests/test_repeated_files.py
 
 So no fix is possible under protocol 2. Once the first envelope has expired, the state has only balances, and those are the same as if other payments had made them.
 
-**Test.** [`u7_copy_on_another_machine.py`](../../tests/known-bugs/u7_copy_on_another_machine.py), which is expected to fail.
+**The fix.** Under protocol 3 [a file sends turns](../sending-engine.md), in a series that is named by its first row or its reference. So every copy meets the series of the original.
+
+**Test.** `test_a_copy_on_another_machine_pays_nothing_and_gets_the_results`.

@@ -29,4 +29,6 @@ The argument holds as a count. A validator that denies every id which never comm
 "Cannot be proven" is too wide in one respect. Validators keep the checkpoints of what they prune, so whoever kept all blocks of the envelope's window can show that it is in none. No command does that today.
 A sender that must not depend on history uses `turn`, or `once` for up to 31 days.
 
+**Turns need no such proof.** A head that is proven at a time beyond the envelope's expiry shows whether the turn has run. So files, folders and outboxes are not affected under protocol 3: `test_after_pruning_the_head_says_whether_a_turn_has_run`. What is left concerns other envelopes.
+
 **Test.** `an_expiry_is_stated_however_much_has_been_pruned_since`, which is expected to fail.

@@ -284,7 +284,7 @@ impl Sender<'_> {
     fn pruned(&self, series: &SeriesId) -> Stop {
         let remedy = match self.archive {
             Some(_) => "and the export lacks them too",
-            None => "so give the member's export: `tallyrun recover --export`",
+            None => "so give the member's export: `tallyrun recover --postgres`",
         };
         anyhow!("validators have pruned turns of {series} that this journal lacks, {remedy}").into()
     }

@@ -72,7 +72,7 @@ pub enum OutboxError {
     #[error("other entries than these were sent under this key")]
     KeyInUse,
     #[error(
-        "the entries have run, but validators have pruned their result; `tallyrun recover --export` finds it"
+        "the entries have run, but validators have pruned their result; `tallyrun recover --postgres` finds it"
     )]
     ResultLost,
     /// The entries may have run, or still may. Send them again under the same key.

@@ -9,7 +9,7 @@ use std::{
 };
 
 use futures::future::{OptionFuture, join_all};
-use tallyrun_client::{Client, Signer, Verdict};
+use tallyrun_client::{Client, Signer, Verdict, policy::UPLINK_BYTES};
 use tallyrun_protocol::{Digest, Outcome, Turn};
 use tokio::time::{Instant, Sleep, sleep};
 use tokio_util::task::AbortOnDropHandle;
@@ -100,6 +100,7 @@ impl Sender<'_> {
 
 struct Flight {
     draft: Draft,
+    bytes: usize,
     left: Instant,
     verdict: AbortOnDropHandle<Verdict>,
 }
@@ -181,7 +182,7 @@ impl<'a> Pipeline<'a> {
     ) -> Result<(), Stop> {
         loop {
             self.sender.confirm(journal).await?;
-            let has_room = self.flights.len() < self.window;
+            let has_room = self.has_room();
             if let Some(draft) = self.returned.pop_front_if(|_| has_room) {
                 self.launch(draft, journal).await?;
                 continue;
@@ -201,6 +202,12 @@ impl<'a> Pipeline<'a> {
             }
             source.advanced(journal);
         }
+    }
+
+    /// The lead sends each byte to every other validator, and has other members to serve.
+    fn has_room(&self) -> bool {
+        let bytes = self.flights.iter().map(|flight| flight.bytes as u64).sum::<u64>();
+        self.flights.len() < self.window && bytes < UPLINK_BYTES / self.route.validators() as u64
     }
 
     async fn start<B: Book>(
@@ -249,9 +256,10 @@ impl<'a> Pipeline<'a> {
             (note, local) if note.is_empty() && local.is_empty() => Event::Signed(bytes),
             (note, local) => Event::Noted { envelope: bytes, note, local },
         })?;
+        let bytes = envelope.bytes().len();
         let delivery = tokio::spawn(submit(self.route.clone(), envelope, self.sender.timeout));
         let verdict = AbortOnDropHandle::new(delivery);
-        self.flights.push_back(Flight { draft, left: Instant::now(), verdict });
+        self.flights.push_back(Flight { draft, bytes, left: Instant::now(), verdict });
         Ok(())
     }
 

@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use tallyrun_protocol::{
     CertifiedResult, CheckpointProof, Digest, Envelope, Epoch, Epochs, Height, Outcome, Timestamp,
 };
@@ -203,10 +203,7 @@ impl Sent {
             None => self.advance(is_its, result.height())?,
         };
         let outcomes = batch.entries().len() + usize::from(batch.is_turn());
-        anyhow::ensure!(
-            result.result.outcomes.len() == outcomes,
-            "a result is of another envelope"
-        );
+        ensure!(result.result.outcomes.len() == outcomes, "a result is of another envelope");
         Ok(self.add(batch, Some(result)))
     }
 
@@ -241,7 +238,9 @@ impl Sent {
     }
 
     pub(crate) fn restore(&mut self, nth: usize, result: CertifiedResult) -> Result<()> {
+        let end = self.ran.get(nth.saturating_add(1)).map_or(self.entries, |next| next.first);
         let ran = self.ran.get_mut(nth).context("a result is restored for no turn")?;
+        ensure!(result.result.outcomes.len() == 1 + end - ran.first, "a result is of another turn");
         ran.result.get_or_insert(result.into());
         self.confirmed = self.confirmed.min(nth);
         Ok(())

@@ -4,18 +4,25 @@
 //! payments may both be meant, so each turn's note has fingerprints of the first rows, and the user decides on files
 //! that are alike. A file that states a reference has the one series of that name.
 
+use std::pin::pin;
+
 use anyhow::Result;
+use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tallyrun_protocol::{Certified, Digest, PartyId, Reference, codec};
 use tallyrun_sender::{Batch, Journal, Last, Sender, SeriesId};
 
 use super::{
-    fates::{Event, Fates},
+    fates::Fates,
     file::BulkFile,
     payer::Payer,
     repeats::{self, Repeat},
 };
 use crate::{instructions, principal};
+
+const READS_AT_ONCE: usize = 16;
+/// A file that is paid every day has many.
+const STORIES_SHOWN: usize = 10;
 
 /// What each turn of a file repeats.
 #[derive(Serialize, Deserialize)]
@@ -50,26 +57,45 @@ pub(super) struct Search {
     pub earlier: Vec<Earlier>,
 }
 
-/// For a file of which no turn is known to have run. Numbers below its journal's have been passed already.
+/// For a file of which no turn is known to have run. Numbers below its journal's have been passed already. If it
+/// `is_another`, earlier files do not matter.
 pub(super) async fn search(
     file: &BulkFile,
-    party: PartyId,
+    (party, is_another): (PartyId, bool),
     journal: Option<&Journal<Fates>>,
     sender: &Sender<'_>,
 ) -> Result<Search> {
     let joined = journal.and_then(Journal::series).filter(|series| series.party == party);
     let first = joined.and_then(|series| series.name.as_str().rsplit('.').next()?.parse().ok());
+    let first = first.unwrap_or(0);
     let has_signed = journal.is_some_and(|journal| journal.sent.has_signed());
     let mark = journal.and_then(|journal| journal.book.mark);
+    let read = async |number| {
+        let series = SeriesId { party, name: name(file, number).parse()? };
+        let last = match is_another && mark.is_none() {
+            true => Last::Gone { head: sender.head(&series).await? },
+            false => sender.last_turn(&series).await?,
+        };
+        anyhow::Ok((number, series, last))
+    };
+    // Nearly every file has the first number.
+    let mut lasts = pin!(
+        stream::once(read(first))
+            .chain(stream::iter(first + 1..).map(&read).buffered(READS_AT_ONCE))
+    );
     let own = Heading::new(0, file);
     let mut earlier = Vec::new();
-    for number in first.unwrap_or(0).. {
-        let series = SeriesId { party, name: name(file, number).parse()? };
-        let (head, heading, time) = match sender.last_turn(&series).await? {
-            Last::NoSeries => return Ok(Search { series, is_own: false, earlier }),
-            Last::Gone { head } => (head, None, None),
-            Last::Found { head, batch, result } => {
-                (head, Heading::of(&batch), Some(result.proof().checkpoint().time))
+    loop {
+        let (number, series, last) = lasts.next().await.expect("numbers have no end")?;
+        let (heading, when) = match last {
+            Last::Gone { head } if head.turns > 0 => {
+                (None, format!("height {} and pruned since", head.height))
+            }
+            Last::Found { batch, result, .. } => {
+                (Heading::of(&batch), instructions::show_time(result.proof().checkpoint().time))
+            }
+            Last::Gone { .. } | Last::NoSeries => {
+                return Ok(Search { series, is_own: false, earlier });
             }
         };
         // What this journal has signed may be in a series whose last note cannot be read.
@@ -77,23 +103,16 @@ pub(super) async fn search(
         if heading.as_ref().map_or(may_be_own, |heading| Some(heading.mark) == mark) {
             return Ok(Search { series, is_own: true, earlier: Vec::new() });
         }
-        let story = match time {
-            Some(time) => {
-                format!("number {number}, last sent at {}", instructions::show_time(time))
-            }
-            None => {
-                format!("number {number}, last sent at height {} and pruned since", head.height)
-            }
-        };
-        let is_alike = heading.is_none_or(|heading| repeats::are_alike(&heading.rows, &own.rows));
-        if file.reference.is_some() || is_alike && !own.rows.is_empty() {
+        if heading.is_none_or(|heading| repeats::are_alike(&heading.rows, &own.rows))
+            || file.reference.is_some()
+        {
+            let story = format!("number {number}, last sent at {when}");
             earlier.push(Earlier { number, series: series.clone(), story });
         }
         if file.reference.is_some() {
             return Ok(Search { series, is_own: false, earlier });
         }
     }
-    unreachable!("a party has fewer series than that")
 }
 
 fn name(file: &BulkFile, number: u64) -> String {
@@ -112,8 +131,11 @@ pub(super) async fn choose(
     payer: &Payer<'_>,
 ) -> Result<SeriesId> {
     let party = party(file, journal, payer).await?;
-    let Search { series, earlier, .. } = search(file, party, journal, &payer.sender()).await?;
-    if earlier.is_empty() || is_another && file.reference.is_none() {
+    // The ledger takes none of its rows twice, so it may well be sent again.
+    let is_another = (is_another || file.beginning.rows.is_empty()) && file.reference.is_none();
+    let Search { series, earlier, .. } =
+        search(file, (party, is_another), journal, &payer.sender()).await?;
+    if earlier.is_empty() || is_another {
         return Ok(series);
     }
     Err(refusal(file.reference, &earlier).into())
@@ -132,14 +154,9 @@ fn refusal(reference: Option<Reference>, earlier: &[Earlier]) -> Repeat {
 }
 
 pub(super) fn stories(earlier: &[Earlier]) -> String {
-    Vec::from_iter(earlier.iter().map(|earlier| &*earlier.story)).join("; ")
-}
-
-pub(super) fn join(series: SeriesId, journal: &mut Journal<Fates>) -> Result<()> {
-    if journal.book.mark.is_none() {
-        journal.record(Event::Marked(rand::random()))?;
-    }
-    journal.join(series)
+    let older = earlier.len().saturating_sub(STORIES_SHOWN);
+    let shown = Vec::from_iter(earlier[older..].iter().map(|earlier| &*earlier.story)).join("; ");
+    if older > 0 { format!("{shown}; and {older} before those") } else { shown }
 }
 
 /// Among those who sign the first row, the one on whose behalf it acts. A journal that has signed keeps its own.

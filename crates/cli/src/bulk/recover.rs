@@ -3,11 +3,14 @@
 use std::{collections::BTreeMap, path::PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use futures::future::OptionFuture;
 use serde_json::json;
+use tallyrun_export::DatabaseUrl;
 use tallyrun_protocol::{Certified, Digest, Entry, PublicKey, SeriesName, Timestamp};
 use tallyrun_sender::{Archive, Book, Journal, Missing, Outbox, Sender, SeriesId, Stop};
 
 use super::{
+    exported::Exported,
     fates::{self, Fates},
     file::BulkFile,
     naming::{self, Search},
@@ -30,7 +33,7 @@ use crate::{
 #[derive(clap::Args)]
 #[command(after_help = "Example:
   tallyrun recover day.csv --party birch
-  tallyrun recover inbox --party birch --export postgresql://localhost/mine")]
+  tallyrun recover inbox --party birch --postgres postgresql://localhost/mine")]
 pub(crate) struct Args {
     /// The CSV file, the folder of ISO 20022 messages, or an outbox's folder
     path: PathBuf,
@@ -43,6 +46,9 @@ pub(crate) struct Args {
     /// Which of several earlier files that begin like this one it is
     #[arg(long, value_name = "N", conflicts_with = "series")]
     number: Option<u64>,
+    /// Your export, for turns that validators have pruned
+    #[arg(long, alias = "export", value_name = "URL")]
+    postgres: Option<DatabaseUrl>,
     /// A column of your own, which is to be skipped; repeat it for several
     #[arg(long, value_name = "COLUMN")]
     ignore: Vec<String>,
@@ -67,7 +73,9 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<Exit> {
 async fn recover(args: &Args, output: Output) -> Result<()> {
     let session = &args.connection.open_for(&args.signers)?;
     let no_keys = Vec::new();
-    let archive: Option<&dyn Archive> = None;
+    let export = args.postgres.as_ref().map(|url| Exported::open(url, session));
+    let export = OptionFuture::from(export).await.transpose()?;
+    let archive = export.as_ref().map(|export| export as &dyn Archive);
     let sender =
         &Sender::new(session.client.clone(), &no_keys, session.timeout).with_archive(archive);
     ensure!(
@@ -92,7 +100,7 @@ async fn recover_file(
     session: &Session,
     output: Output,
 ) -> Result<()> {
-    ensure!(args.series.is_none(), "--series is for a folder or an outbox");
+    ensure!(args.series.is_none(), "--series is for a folder, and {} is none", args.path.display());
     let (mut file, assets, begun) =
         BulkFile::open(&args.path, args.totals, &args.ignore, session).await?;
     let is_plain = |journal: &Journal<_>| journal.series().is_none() && journal.sent.has_signed();
@@ -106,7 +114,7 @@ async fn recover_file(
     };
     let is_new = begun.is_none();
     let mut journal = begun.map_or_else(|| file.begin_journal(session), Ok)?;
-    naming::join(series, &mut journal)?;
+    journal.join(series)?;
     let checked = async {
         let mut missing = sender.missing(&journal).await?;
         check_rows(&mut missing, &mut file, &journal.book)?;
@@ -133,7 +141,7 @@ async fn find_series(
         None => naming::party(file, journal, &payer).await.context("give --party")?,
     };
     let Search { series, is_own, mut earlier } =
-        naming::search(file, party, journal, sender).await?;
+        naming::search(file, (party, false), journal, sender).await?;
     let all = naming::stories(&earlier);
     earlier.retain(|earlier| args.number.is_none_or(|number| number == earlier.number));
     match &earlier[..] {

@@ -130,7 +130,7 @@ pub(super) struct Report {
     interrupt: Interrupt,
     stopped: Option<Stopped>,
     /// Otherwise a copy of the journal may have sent what this one has as unsent or failed.
-    is_whole: bool,
+    pub is_whole: bool,
     present: Present,
     is_first_run: bool,
     /// How many results the journal had before this run.
@@ -286,7 +286,7 @@ impl Report {
             }
             None if counts.contains_key("unknown") => {
                 text += "\nThe rows that are `unknown` have run, and are never sent again. Validators have pruned \
-                         their results, which `tallyrun recover --export` finds."
+                         their results, which `tallyrun recover --postgres` finds."
             }
             None if self.failures > 0 => {
                 text += &format!(

@@ -15,6 +15,7 @@ mod export_parts;
 mod governance;
 mod instructions;
 mod once;
+mod outbox;
 mod payments;
 #[cfg(feature = "postgres-tests")]
 mod postgres;

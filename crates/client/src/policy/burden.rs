@@ -15,7 +15,7 @@ pub(super) const FIRST_FLIGHT_BYTES: u64 = 16 << 10;
 const QUEUE_US: u64 = 250_000;
 /// An envelope is on its way for about a second. So this, shared among all receivers, keeps one client to
 /// about a fifth of a lead's uplink, if that has 1 Gbit/s.
-const UPLINK_BYTES: u64 = 25_000_000;
+pub const UPLINK_BYTES: u64 = 25_000_000;
 
 #[derive(Default)]
 pub(super) struct Burden {

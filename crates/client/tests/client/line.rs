@@ -18,7 +18,8 @@ fn an_envelope_that_is_submitted_again_keeps_its_place_in_line() {
     let mut roster = Roster::new(0, [0]);
     let submit = |roster: &mut Roster, signed: u64, now: u64| {
         let (expires, gives_up) = (signed + 30_000, now + 2_000);
-        let terms = Terms { bytes: 500, max_faulty: 0, expires, gives_up, lot: 0 };
+        let terms =
+            Terms { bytes: 500, max_faulty: 0, expires, gives_up, lot: 0, keeps_order: false };
         let mut delivery =
             Delivery::of((Timestamp(expires), Digest::ZERO), (terms, None), roster, now);
         let attempts = delivery.poll(roster, now);
@@ -47,6 +48,7 @@ impl Member {
             expires: signed + 60_000,
             gives_up: u64::MAX,
             lot: 0,
+            keeps_order: false,
         };
         let period = Period::until(Timestamp(signed + 8_000), Timestamp(now), now);
         Delivery::of((Timestamp(signed), Digest::ZERO), (terms, period), &mut self.0, now)
@@ -106,7 +108,8 @@ fn one_that_would_expire_in_a_lane_lets_a_younger_one_go_first_unless_the_chain_
         let mut roster = Roster::new(0, [0]);
         let mut submit = |signed: u64| {
             let (expires, gives_up) = (signed + 30_000, u64::MAX);
-            let terms = Terms { bytes: 500, max_faulty: 0, expires, gives_up, lot: 0 };
+            let terms =
+                Terms { bytes: 500, max_faulty: 0, expires, gives_up, lot: 0, keeps_order: false };
             Delivery::new(terms, &mut roster, signed)
         };
         let (earlier, mut old, mut young) = (submit(0), submit(0), submit(10_000));
@@ -128,7 +131,14 @@ fn one_that_would_expire_in_a_lane_lets_a_younger_one_go_first_unless_the_chain_
 fn one_quick_result_does_not_get_every_older_envelope_a_second_lead() {
     let mut roster = Roster::new(0, [0; 10]);
     let mut send = |now| {
-        let terms = Terms { bytes: 10, max_faulty: 3, expires: 60_000, gives_up: u64::MAX, lot: 0 };
+        let terms = Terms {
+            bytes: 10,
+            max_faulty: 3,
+            expires: 60_000,
+            gives_up: u64::MAX,
+            lot: 0,
+            keeps_order: false,
+        };
         let mut delivery = Delivery::new(terms, &mut roster, now);
         delivery.poll(&mut roster, now);
         delivery
@@ -177,8 +187,14 @@ fn a_line_whose_front_keeps_leaving_moves_soon_after_the_window_has_opened() {
     const OPENS: u64 = 15_000;
     for (per_second, stay_ms) in [(100, 10_000), (600, 10_000), (600, 3_000), (3_000, 5_000)] {
         let mut roster = Roster::new(0, [0]);
-        let terms =
-            Terms { bytes: 500, max_faulty: 0, expires: 60_000, gives_up: u64::MAX, lot: 0 };
+        let terms = Terms {
+            bytes: 500,
+            max_faulty: 0,
+            expires: 60_000,
+            gives_up: u64::MAX,
+            lot: 0,
+            keeps_order: false,
+        };
         let mut refused = Delivery::new(terms, &mut roster, 0);
         let attempt = refused.poll(&mut roster, 0)[0];
         let refusal =
@@ -219,8 +235,14 @@ fn a_steady_payer_gets_through_after_an_outage_that_outlasted_its_envelopes() {
         for now in 0..HEALS + 5_000 {
             if now % period_ms == 0 {
                 let expires = now + LIFE_MS;
-                let terms =
-                    Terms { bytes: 500, max_faulty: 0, expires, gives_up: u64::MAX, lot: 0 };
+                let terms = Terms {
+                    bytes: 500,
+                    max_faulty: 0,
+                    expires,
+                    gives_up: u64::MAX,
+                    lot: 0,
+                    keeps_order: false,
+                };
                 line.push_back((expires, Delivery::new(terms, &mut roster, now), None));
             }
             for (expires, delivery, open) in &mut line {

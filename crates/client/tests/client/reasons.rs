@@ -9,7 +9,14 @@ use tallyrun_protocol::{
 use crate::stage::{AMPLE, Act, Stage, listen};
 
 fn terms(max_faulty: usize) -> Terms {
-    Terms { bytes: 100, max_faulty, expires: 60_000, gives_up: u64::MAX, lot: 2 }
+    Terms {
+        bytes: 100,
+        max_faulty,
+        expires: 60_000,
+        gives_up: u64::MAX,
+        lot: 2,
+        keeps_order: false,
+    }
 }
 
 fn refusal(code: Code, retry_after_ms: u64) -> Reply {

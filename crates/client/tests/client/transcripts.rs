@@ -48,7 +48,7 @@ impl Replay {
 
     fn begin(&mut self, bytes: u64, gives_up: u64, now: u64) -> Delivery {
         let (max_faulty, lot) = (self.max_faulty, self.lots.next().unwrap());
-        let terms = Terms { bytes, max_faulty, expires: 60_000, gives_up, lot };
+        let terms = Terms { bytes, max_faulty, expires: 60_000, gives_up, lot, keeps_order: false };
         Delivery::new(terms, &mut self.roster, now)
     }
 

@@ -68,7 +68,14 @@ async fn an_envelope_that_takes_long_to_leave_keeps_its_connection() {
 /// How many validators get an envelope in ten seconds, while its lead's only sign of life is that it takes an upload.
 fn copies_during_an_upload(bytes: u64) -> usize {
     let roster = &mut Roster::new(0, [20; 10]);
-    let terms = Terms { bytes, max_faulty: 3, expires: 60_000, gives_up: u64::MAX, lot: 0 };
+    let terms = Terms {
+        bytes,
+        max_faulty: 3,
+        expires: 60_000,
+        gives_up: u64::MAX,
+        lot: 0,
+        keeps_order: false,
+    };
     let mut delivery = Delivery::new(terms, roster, 0);
     let mut copies = 0;
     for now in (0..10_000).step_by(TICK_MS as usize) {
@@ -96,8 +103,14 @@ fn a_lead_that_takes_its_time_over_a_small_envelope_keeps_it_from_nobody() {
 #[test]
 fn standbys_that_fail_are_replaced_while_the_lead_takes_its_upload() {
     let roster = &mut Roster::new(0, [20; 10]);
-    let terms =
-        Terms { bytes: 150_000, max_faulty: 3, expires: 60_000, gives_up: u64::MAX, lot: 0 };
+    let terms = Terms {
+        bytes: 150_000,
+        max_faulty: 3,
+        expires: 60_000,
+        gives_up: u64::MAX,
+        lot: 0,
+        keeps_order: false,
+    };
     let mut delivery = Delivery::new(terms, roster, 0);
     let first = delivery.poll(roster, 0);
     for standby in first.into_iter().filter(|it| it.role == Role::Standby).take(2) {
