@@ -129,7 +129,10 @@ def test_two_copies_of_a_journal_that_run_at_once_pay_each_row_once(desk, payrol
     begin(desk, first)
     shutil.copy(journal(first), journal(second))
     quiet = {"stdout": subprocess.DEVNULL}
-    runs = [desk.start(f"submit {first}", **quiet), desk.start(f"submit {second} --validator 2", **quiet)]
+    runs = [
+        desk.start(f"submit {first}", **quiet),
+        desk.start(f"submit {second} --validator 2", **quiet),
+    ]
     assert {run.wait() for run in runs} <= {0, 6}
     for file in first, second:
         desk.run(f"recover {file}")
@@ -180,6 +183,20 @@ def test_a_counted_file_that_is_cut_between_rows_pays_nothing(desk, payroll):
     assert "warning: " in desk.complaint(f"submit {payroll.write('uncounted.csv', [7])}", 0)
 
 
+def test_a_file_that_names_another_member_than_its_receivers_pays_nothing(desk, payroll):
+    file = payroll.folder / "day.csv"
+
+    def write(*members):
+        rows = (f"transfer,{payroll.payer},{payroll.payee},id:0,1,{name}\n" for name in members)
+        file.write_text("kind,from,to,asset,quantity,to_member\n" + "".join(rows))
+        return f"submit {file}"
+
+    assert "row 3: to_member: account" in desk.complaint(write("member-2", "", 3))
+    assert payroll.paid() == 0
+    desk.run(write("member-2", "", 2))
+    assert payroll.paid() == 3
+
+
 def test_a_file_goes_on_under_the_key_that_has_replaced_its_first(desk, tmp_path):
     [payer] = desk.empty_accounts(9)
     file = tmp_path / "day.csv"
@@ -188,7 +205,7 @@ def test_a_file_goes_on_under_the_key_that_has_replaced_its_first(desk, tmp_path
     desk.run("keys new next.key")
     desk.run(f"upkeep rotate-key 9 {desk.run('keys prove next.key --signing 9')} --key 9.key")
     desk.fund({(payer, t.CASH): 10})
-    assert "party 9" in desk.run(f"submit {file} --again {desk.key(8)}", [6])
+    assert "give the key of party 9" in desk.run(f"submit {file} --again {desk.key(8)}", [6])
     desk.run(f"submit {file} --key next.key")
     journal(file).unlink()
     assert "`tallyrun recover`" in desk.complaint(f"submit {file} --key next.key")
@@ -246,6 +263,8 @@ def prune(desk):
 
     def is_pruned():
         desk.send([t.Transfer(0, 100, t.CASH, 1)] * 8_000, 0)
-        return all(int(desk.network.get(seat, "/v1/status")["oldest"]) > height for seat in range(4))
+        return all(
+            int(desk.network.get(seat, "/v1/status")["oldest"]) > height for seat in range(4)
+        )
 
     eventually(is_pruned)

@@ -138,7 +138,13 @@ def test_a_spreadsheets_file_is_paid_and_no_row_of_a_doubtful_one_is(desk):
     assert desk.holdings(payee) == {t.CASH: 12_500_50, SHARE: 1_000}
 
 
-def test_again_pays_only_what_failed_also_after_a_run_that_was_cut_off(desk):
+@pytest.mark.parametrize("protocol", [2, 3])
+def test_again_pays_only_what_failed_also_after_a_run_that_was_cut_off(tmp_path, protocol):
+    with open_desk(tmp_path, "--no-settler", "--protocol", str(protocol)) as desk:
+        pay_again(desk, protocol)
+
+
+def pay_again(desk, protocol):
     payer, payee = desk.empty_accounts(22, 23)
     rows = f"transfer,{payer},{payee},id:0,1\ntransfer,122,{payee},id:0,2\n" * 4_000
     (desk.network.folder / "short.csv").write_text(f"kind,from,to,asset,quantity\n{rows}")
@@ -150,12 +156,17 @@ def test_again_pays_only_what_failed_also_after_a_run_that_was_cut_off(desk):
     assert desk.json("submit short.csv --again", [3])["counts"]["settled"] == 4_100
     assert not (desk.network.folder / "first.csv").exists()
 
-    # The next round signs its first envelope, and gives up on it at once.
-    # Without a key it would first have to read who owns the account, within that timeout.
     desk.fund({(payer, t.CASH): 50_000})
-    desk.run(f"submit short.csv --again --timeout 1ms {desk.key(22)}", [6])
+    if protocol == 2:
+        # The next round signs its first envelope, and gives up on it at once.
+        # Without a key it would first have to read who owns the account, within that timeout.
+        desk.run(f"submit short.csv --again --timeout 1ms {desk.key(22)}", [6])
+        left = {"settled": 4_100, "unknown": 3_500, "unsent": 400}
+    else:
+        # The next round begins, and its turns are refused.
+        desk.run(f"submit short.csv --again {desk.key(0)}", [6])
+        left = {"settled": 4_100, "unsent": 3_900}
     written = journal.read_bytes()
-    left = {"settled": 4_100, "unknown": 3_500, "unsent": 400}
     assert desk.json("submit short.csv --status", [6])["counts"] == left
     assert journal.read_bytes().count(b'"signed"') == written.count(b'"signed"')
     for _ in range(2):
@@ -227,7 +238,7 @@ def test_a_files_present_status_is_told_and_its_instructions_are_listed_in_pages
         assert len(desk.json(f"instructions 24 {words}")["own"]) == count
 
 
-def test_a_file_that_has_begun_goes_on_with_a_trade_id_in_seconds(desk):
+def test_a_trade_id_in_seconds_is_not_signed_even_if_its_file_has_begun(desk):
     row = Deal(desk, 42, 43).row(0, "deliver", asset="S5", quantity=1, cash="1.00")
     row["trade"] = f"T@{desk.date // 1_000}"
     file = desk.network.folder / "seconds.csv"
@@ -242,4 +253,5 @@ def test_a_file_that_has_begun_goes_on_with_a_trade_id_in_seconds(desk):
     file.with_suffix(".csv.journal").write_text(
         json.dumps({"begun": begun}, default=bytes.hex) + "\n"
     )
-    assert desk.run("submit seconds.csv").startswith("1 row: 1 pending")
+    told = desk.run("submit seconds.csv", [6])
+    assert told.startswith("1 row: 1 unsent") and "into a new file" in told

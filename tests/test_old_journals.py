@@ -17,14 +17,14 @@ from tallyrun._hashing import digest
 
 @pytest.fixture
 def old_release(monkeypatch):
-    """Within it, commands are those of release 0.4.0."""
-    script = ROOT / "tests/old-network/build-old-release"
-    folder = subprocess.check_output([script, "0.4.0"], text=True).strip()
-    if not folder:
-        pytest.skip("git does not have release 0.4.0")
+    """Within it, commands are those of an earlier release."""
 
     @contextlib.contextmanager
-    def old_release():
+    def old_release(release="0.4.0"):
+        script = ROOT / "tests/old-network/build-old-release"
+        folder = subprocess.check_output([script, release], text=True).strip()
+        if not folder:
+            pytest.skip(f"git does not have release {release}")
         with monkeypatch.context() as patch:
             patch.setattr(desks, "TALLYRUN", f"{folder}/tallyrun")
             yield
@@ -214,9 +214,7 @@ def test_a_begun_file_pays_for_no_delivery_that_stays_pending(desk, other_side):
     begun = {"begun": {"network": network, "file": file}}
     (desk.network.folder / "half.csv.journal").write_text(json.dumps(begun) + "\n")
     desk.fund({(payer, t.CASH): 1_00})
-    status = {"matches": 0, "differs": 3}.get(other_side, 6)
-    desk.run("submit half.csv", [status])
-    assert desk.holdings(payer) == ({122: 3} if other_side == "matches" else {t.CASH: 1_00})
-    before = signed(desk.network.folder / "half.csv.journal")
-    desk.run("submit half.csv --again", [status])
-    assert signed(desk.network.folder / "half.csv.journal") == before
+    for options in "", "--again":
+        assert "rows 1 to 2: a linked group ties" in desk.run(f"submit half.csv {options}", [6])
+    assert desk.holdings(payer) == {t.CASH: 1_00}
+    assert not signed(desk.network.folder / "half.csv.journal")

@@ -20,6 +20,7 @@ from devnet import eventually
 from folders import freeze, marks, offices, sell
 from iso import APPLE, NEXT_WEEK
 from overtaking import overtaken
+from test_file_turns import begin
 
 MEMBERS = itertools.count(1)
 HEADER = "kind,from,to,member,obligation,asset,quantity,cash,currency,linked"
@@ -152,15 +153,15 @@ def test_one_liar_cannot_move_an_amount_within_the_tolerance(desk):
 
 
 def test_a_failed_or_unsent_waiver_is_not_sent_over_a_later_stop(desk):
-    for first_key, statuses, options in [
-        (desk.key(0), (3, 3), "--again"),
-        ("--key no", (1, 6), ""),
-    ]:
+    for has_failed, status, options in [(True, 3, "--again"), (False, 6, "")]:
         sale = Sale(desk)
         command = sale.submitting(sale.waiver(sale.seller))
-        desk.run(f"{command} --reader 0.key {first_key}", statuses[:1])
+        if has_failed:
+            desk.run(f"{command} {desk.key(0)}", [3])
+        else:
+            begin(desk, desk.network.folder / command.split()[1])
         desk.run(f"{sale.waive} --stop")
-        desk.run(f"{command} {options}", statuses[1:])
+        desk.run(f"{command} {options}", [status])
         assert sale.mark == t.Mark.STOPPED
 
 

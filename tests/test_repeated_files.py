@@ -1,6 +1,7 @@
-"""A bulk file that has been submitted pays nothing under another name, in whole or in part."""
+"""A bulk file that was sent without turns pays nothing under another name, in whole or in part."""
 
 import contextlib
+import json
 import shutil
 import subprocess
 from pathlib import Path
@@ -15,7 +16,7 @@ from test_old_journals import old_release  # noqa: F401
 
 @pytest.fixture(scope="module")
 def desk(tmp_path_factory):
-    with open_desk(tmp_path_factory.mktemp("network"), "--no-settler") as desk:
+    with open_desk(tmp_path_factory.mktemp("network"), "--no-settler", "--protocol", "2") as desk:
         yield desk
 
 
@@ -133,3 +134,32 @@ def test_payments_behind_instructions_are_known_by_the_journal_beside_them(
     (payroll.folder / "more.csv").write_text(header + rows + rows.splitlines(keepends=True)[1])
     assert "mixed.csv" in desk.complaint(f"submit {payroll.folder}/more.csv")
     assert payroll.paid() == 1_00
+
+
+@pytest.mark.parametrize("release", ["0.4.0", "0.4.1"])
+def test_a_file_that_an_old_release_has_begun_ends_so_after_the_raise(request, tmp_path, release):
+    with open_desk(tmp_path / "network", "--no-settler", "--protocol", "2") as desk:
+        payroll = Payroll(desk, tmp_path)
+        [payer] = desk.empty_accounts(3)
+        rows = f"transfer,{payer},{payroll.payee},id:0,1\n" * 8_000
+        file, journal = tmp_path / "day.csv", tmp_path / "day.csv.journal"
+        file.write_text(f"kind,from,to,asset,quantity\n{rows}")
+        desk.fund({(payer, t.CASH): 3_000})
+        with request.getfixturevalue("old_release")(release):
+            desk.run(f"submit {file}", [3])
+        # The second and third envelopes have only failed, so the journal can forget one and doubt the other.
+        lines = journal.read_text().splitlines(keepends=True)
+        second = [nth for nth, line in enumerate(lines) if "signed" in json.loads(line)][1]
+        journal.write_text("".join(lines[: second + 1]))
+        desk.run("govern raise-protocol 3")
+        desk.run("epoch --wait-for 1")
+
+        desk.fund({(payer, t.CASH): 10_000})
+        counts = desk.json(f"submit {file}", [3])["counts"]
+        assert counts == {"settled": 4_000, "insufficient_cash": 4_000}
+        desk.run(f"submit {file} --again")
+        assert '"joined"' not in journal.read_text()
+        assert "without turns" in desk.complaint(f"recover {file}")
+        shutil.copy(file, tmp_path / "copy.csv")
+        assert "day.csv" in desk.complaint(f"submit {tmp_path}/copy.csv")
+        assert payroll.paid() == 8_000

@@ -35,7 +35,7 @@ pub(super) async fn draft(args: &Args, path: &Path, output: Output) -> Result<Ex
         let mut premises = Premises::default();
         let mut groups = 0;
         file.rewind()?;
-        reading.read(&mut file, |entry, written| {
+        let summary = reading.read(&mut file, |entry, written| {
             if groups == 0 {
                 entries.push(entry.clone());
                 premises.add(entry, written);
@@ -48,9 +48,10 @@ pub(super) async fn draft(args: &Args, path: &Path, output: Output) -> Result<Ex
             groups == 1,
             "a draft holds one linked group; in {name}, link each row but the last"
         );
-        Ok((entries, premises))
+        Ok((entries, premises, summary.receivers))
     };
-    let (assets, (entries, premises)) = Assets::naming(&session, read).await?;
+    let (assets, (entries, premises, receivers)) = Assets::naming(&session, read).await?;
+    receivers.check(&session, &assets).await?;
     premises.check(entries.iter().cloned().map(Ok), &session, &assets).await?;
     let keys = args.signers.keys_for(&entries, &session, &assets).await?;
     let envelope = session.client.sign_with(entries, &key::as_signers(&keys)).await?;

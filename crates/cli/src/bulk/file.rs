@@ -71,11 +71,12 @@ impl BulkFile {
             Ok((spool, premises, summary))
         };
         let (assets, (mut spool, premises, summary)) = Assets::naming(session, read).await?;
-        let Summary { reference, unsignable } = summary;
+        let Summary { reference, unsignable, receivers } = summary;
         let is_counted = reference.is_some() || totals.rows.is_some();
         let genesis = &session.genesis;
         let needs_count = !genesis.is_development() && genesis.protocol >= COUNTS_FROM_PROTOCOL;
         ensure!(is_counted || !is_new || !needs_count, "{} {UNCOUNTED}", path.display());
+        receivers.check(session, &assets).await?;
         let beginning = Beginning::of(path, &mut spool)?;
         let repeatable = repeats::repeatable(&mut spool)?.next();
         let first = repeatable.or(spool.entries()?.next()).expect("a file has rows")?;

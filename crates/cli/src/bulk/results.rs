@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Result, bail, ensure};
 use serde::Serialize;
 use serde_json::json;
-use tallyrun_protocol::{Digest, Entry, Height, Reference};
+use tallyrun_protocol::{Digest, Entry, Height, Outcome, Reference};
 use tallyrun_sender::{Book, Fate, Journal, Results, Sent, Stop};
 use tempfile::SpooledTempFile;
 
@@ -116,7 +116,15 @@ impl Stopped {
                 (Exit::NotKnown, report::not_known(refusal.as_ref(), last_failure.as_deref()))
             }
             Stop::Expired if nothing_settles => (Exit::Expired, stop.to_string()),
-            Stop::Refused(..) if nothing_settles => (Exit::NotSettled, stop.to_string()),
+            Stop::Refused(ref series, outcome) => {
+                let exit = if nothing_settles { Exit::NotSettled } else { Exit::NotKnown };
+                match outcome {
+                    Outcome::Unauthorized => {
+                        (exit, format!("{stop}; give the key of party {} too", series.party))
+                    }
+                    _ => (exit, stop.to_string()),
+                }
+            }
             _ => (Exit::NotKnown, stop.to_string()),
         };
         Ok(Self { exit, reason, is_behind })

@@ -21,6 +21,7 @@ pub(super) const COLUMNS: &[&str] = &[
     "kind",
     "from",
     "to",
+    "to_member",
     "asset",
     "quantity",
     "cash",

@@ -9,6 +9,7 @@ use tallyrun_sender::{ENVELOPE_ENTRIES, ENVELOPE_WORK};
 
 use super::{
     doubts,
+    receivers::Receivers,
     row::{COLUMNS, Row},
     totals::{Sum, Totals},
 };
@@ -33,6 +34,7 @@ pub(super) struct Summary {
     pub reference: Option<Reference>,
     /// A new file is refused for these.
     pub unsignable: Vec<Broken>,
+    pub receivers: Receivers,
 }
 
 /// The rows so far that are linked to the next.
@@ -61,6 +63,7 @@ impl Reading<'_> {
         let mut open = OpenGroup::default();
         let mut stated = None;
         let mut unsignable = Vec::new();
+        let mut receivers = Receivers::default();
         table.read(self.path, source, |cells| {
             if self.is_new {
                 doubts::check_ids(cells)?;
@@ -76,6 +79,10 @@ impl Reading<'_> {
             let totals =
                 Totals { rows: self.totals.rows.or(stated.map(|(_, count)| count)), ..self.totals };
             let (entry, written) = self.entry(cells, rows as u64, totals, &mut total)?;
+            // In a file that an earlier release has begun, this may be a column of the user's own.
+            if self.is_new {
+                receivers.add(cells, rows, self.assets)?;
+            }
             if let Err(flaw) = InSeconds::check(std::slice::from_ref(&entry)) {
                 let column =
                     if matches!(flaw, InSeconds::TradeId(_)) { "trade" } else { "settle_on" };
@@ -116,7 +123,7 @@ impl Reading<'_> {
             "this file has begun, so do not replace it: correct that option, or leave it out"
         };
         self.totals.check(rows, total).map_err(|error| anyhow!("{name}: {error}; {remedy}"))?;
-        Ok(Summary { reference: stated.map(|(reference, _)| reference), unsignable })
+        Ok(Summary { reference: stated.map(|(reference, _)| reference), unsignable, receivers })
     }
 
     fn entry(

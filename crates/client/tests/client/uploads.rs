@@ -127,8 +127,14 @@ fn standbys_that_fail_are_replaced_while_the_lead_takes_its_upload() {
 #[should_panic(expected = "known issue CL30")]
 fn a_lead_and_three_standbys_that_all_lie_cannot_hold_a_large_envelope_for_ten_seconds() {
     let roster = &mut Roster::new(0, [20; 13]);
-    let terms =
-        Terms { bytes: 168_000, max_faulty: 4, expires: 60_000, gives_up: u64::MAX, lot: 0 };
+    let terms = Terms {
+        bytes: 168_000,
+        max_faulty: 4,
+        expires: 60_000,
+        gives_up: u64::MAX,
+        lot: 0,
+        keeps_order: false,
+    };
     let mut delivery = Delivery::new(terms, roster, 0);
     assert_eq!(delivery.poll(roster, 0).len(), 4);
     let copies_at = |now| {
