@@ -9,7 +9,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use tallyrun_consensus::{Evidence, Message, Safety};
 use tallyrun_node::{Config, KeyFile};
 use tallyrun_protocol::{
-    Certified, CertifiedAccount, CertifiedBlock, Committee, Envelope, Genesis, Notice, Pass,
+    Certified, CertifiedAccount, CertifiedBlock, CertifiedLine, CertifiedPrices, Committee, Envelope, Genesis, Notice, Pass,
     StateCertificate, Transaction,
     api::{Fate, ListedObligation, Problem, Status},
     codec,
@@ -21,7 +21,7 @@ static COMMITTEE: LazyLock<Committee> =
 fuzz_target!(|input: &[u8]| {
     let Some((&[kind, at, replacement], bytes)) = input.split_first_chunk() else { return };
     let case = Case { bytes, at: at.into(), replacement };
-    match kind % 16 {
+    match kind % 18 {
         0 => case.check::<Message>(drop),
         1 => case.check::<Evidence>(drop),
         2 => case.check::<Safety>(drop),
@@ -43,6 +43,8 @@ fuzz_target!(|input: &[u8]| {
         13 => case.check(|transaction: Transaction| _ = transaction.check()),
         14 => case.check(|notice: Notice| _ = notice.ids().count()),
         15 => case.check(|listed: ListedObligation| _ = listed.obligation.part(at.into())),
+        16 => case.check(|read: CertifiedLine| _ = read.is_in(read.proof.checkpoint())),
+        17 => case.check(|read: CertifiedPrices| _ = read.is_in(read.proof.checkpoint())),
         _ => _ = (toml::from_slice::<Config>(bytes), serde_json::from_slice::<KeyFile>(bytes)),
     }
 });

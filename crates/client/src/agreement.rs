@@ -168,9 +168,9 @@ impl Client {
         }
     }
 
-    /// All lines, or those that a member gives or is given. f+1 validators agree on which there are, and on the
-    /// credit and the survivor of each. Its cover and pledges change with every block, and are the word of one of
-    /// those. `within` is for each page.
+    /// All lines, or those that a member gives or is given. f+1 validators agree on which there are, which have
+    /// been removed, and on each survivor. Credit, cover and pledges can change with every block, and are the word of
+    /// one of those. `within` is for each page.
     pub async fn agreed_lines(
         &self,
         member: Option<PartyId>,
@@ -291,7 +291,8 @@ struct ByTerms(Line);
 
 impl PartialEq for ByTerms {
     fn eq(&self, other: &Self) -> bool {
-        (self.0.credit, self.0.survivor) == (other.0.credit, other.0.survivor)
+        let terms = |line: &Line| (line.credit.is_some(), line.survivor);
+        terms(&self.0) == terms(&other.0)
     }
 }
 

@@ -4,6 +4,8 @@
 
 #[path = "vectors/clearing.rs"]
 mod clearing;
+#[path = "vectors/cover.rs"]
+mod cover;
 #[path = "vectors/guards.rs"]
 mod guards;
 
@@ -100,6 +102,7 @@ fn vectors() -> Value {
         "block": bytes(&block),
         "clearing": clearing::vectors(&committee),
         "guards": guards::vectors(&committee),
+        "cover": cover::vectors(&committee),
         "pass": Pass::sign(genesis.network(), &party_key(PartyId(0)), EXPIRY, "https://one.example:8640/").to_string(),
     })
 }

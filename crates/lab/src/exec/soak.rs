@@ -6,6 +6,9 @@
 //! The parallel state also executes blocks that never commit, and undoes them, which the serial one
 //! never does. The serial one is also held to the `rulebook`, which shares no code with the ledger.
 
+mod cover;
+mod desks;
+
 use std::{
     collections::BTreeSet,
     num::NonZeroUsize,
@@ -53,6 +56,9 @@ pub struct Options {
     /// Draw the workloads that have obligations, in place of the others.
     #[arg(long)]
     obligations: bool,
+    /// Draw lines, prices, pledges and close-outs, on up to 8 threads, and judge each block by the invariant of cover.
+    #[arg(long, conflicts_with = "obligations")]
+    cover: bool,
 }
 
 #[derive(Default)]
@@ -79,9 +85,15 @@ pub fn run(options: &Options) -> Result<bool> {
     let job = || {
         while read(&tally.transactions) < options.transactions && read(&tally.differences) == 0 {
             let seed = options.seed.wrapping_add(add(&tally.rounds, 1));
-            if let Err(error) = round(seed, options.obligations, &tally, |executor| executor) {
+            let (flag, result) = match options {
+                Options { cover: true, .. } => (" --cover", cover::round(seed, &tally)),
+                Options { obligations: true, .. } => {
+                    (" --obligations", round(seed, true, &tally, |executor| executor))
+                }
+                Options { .. } => ("", round(seed, false, &tally, |executor| executor)),
+            };
+            if let Err(error) = result {
                 add(&tally.differences, 1);
-                let flag = if options.obligations { " --obligations" } else { "" };
                 println!(
                     "{error:#}\nto repeat: tallyrun-lab soak{flag} --seed {seed} --jobs 1 --transactions 1"
                 );
@@ -257,8 +269,14 @@ mod tests {
     fn a_short_soak_finds_no_difference() {
         for (transactions, obligations) in [(500_000, false), (100_000, true)] {
             assert!(
-                run(&Options { transactions, seed: 0, jobs: NonZeroUsize::new(2), obligations })
-                    .unwrap()
+                run(&Options {
+                    transactions,
+                    seed: 0,
+                    jobs: NonZeroUsize::new(2),
+                    obligations,
+                    cover: false
+                })
+                .unwrap()
             );
         }
     }

@@ -3,20 +3,27 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use tallyrun_protocol::{
-    CoverOutline, CreditorTerms, Digest, Line, PartyId, Pledged, Quote, Worth,
+    CoverOutline, CreditorTerms, Digest, Line, PartyId, Pledged, PriceList, Quote, Worth, codec,
 };
+
+/// No rule bounds a member's venues, but the governors admit each. This is 32 days of 8,192.
+const MAX_COUNTS: usize = 1 << 18;
+
+type Counts = BTreeMap<(u64, PartyId), [u64; 2]>;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct MemberCover {
     pub(super) terms: CreditorTerms,
     /// By rising asset.
-    pub(super) quotes: List<Quote>,
+    pub(super) quotes: List<Quote, { PriceList::MAX_QUOTES }>,
     /// Those that it gives, by rising debtor.
+    #[serde(deserialize_with = "at_most::<_, _, { Line::MAX_PER_MEMBER }>")]
     pub(super) lines: Vec<KeptLine>,
     /// What its mandates have used of cash and of units, by the day on which that falls due and by venue.
-    pub(super) due: BTreeMap<(u64, PartyId), [u64; 2]>,
+    #[serde(deserialize_with = "counts")]
+    pub(super) due: Counts,
     /// It is empty from a change until the block ends.
     #[serde(skip)]
     pub(super) digest: OnceLock<Digest>,
@@ -31,23 +38,36 @@ pub(super) struct KeptLine {
     pub worth: Worth,
     pub survivor: Option<PartyId>,
     /// By rising asset, and then account.
-    pub pledges: List<Pledged>,
+    pub pledges: List<Pledged, { Line::MAX_PLEDGES }>,
     #[serde(skip)]
     pub digest: OnceLock<Digest>,
 }
 
 /// A list that is replaced whole, so that copies share it and its digest.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct List<T>(Arc<Shared<T>>);
+pub(super) struct List<T, const MOST: usize>(Arc<Shared<T, MOST>>);
 
 #[derive(Debug, Serialize, Deserialize)]
-struct Shared<T> {
+#[serde(bound(deserialize = "T: Deserialize<'de>"))]
+struct Shared<T, const MOST: usize> {
+    #[serde(deserialize_with = "at_most::<_, _, MOST>")]
     items: Vec<T>,
     #[serde(skip)]
     digest: OnceLock<Digest>,
 }
 
-impl<T> List<T> {
+/// A chunk may be a liar's, and its items take many times their bytes in memory.
+fn at_most<'de, D: Deserializer<'de>, T: Deserialize<'de>, const MOST: usize>(
+    from: D,
+) -> Result<Vec<T>, D::Error> {
+    codec::bounded_list(from, MOST, |_| false)
+}
+
+fn counts<'de, D: Deserializer<'de>>(from: D) -> Result<Counts, D::Error> {
+    at_most::<_, ((u64, PartyId), [u64; 2]), MAX_COUNTS>(from).map(Counts::from_iter)
+}
+
+impl<T, const MOST: usize> List<T, MOST> {
     pub(super) fn new(items: Vec<T>) -> Self {
         Self(Arc::new(Shared { items, digest: OnceLock::new() }))
     }
@@ -66,7 +86,7 @@ impl<T> List<T> {
     }
 }
 
-impl<T> Default for List<T> {
+impl<T, const MOST: usize> Default for List<T, MOST> {
     fn default() -> Self {
         Self::new(Vec::new())
     }

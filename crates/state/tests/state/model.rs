@@ -2,6 +2,7 @@
 //! restarts from snapshots.
 
 mod clearing;
+mod cover;
 mod dice;
 mod guards;
 
@@ -101,6 +102,9 @@ fn check(model: &Rulebook, state: &State, keys_in_play: &[PublicKey]) {
     assert_eq!(Vec::from_iter(pending), model.pending_instructions());
     assert!(state.obligations(Default::default(), usize::MAX).iter().eq(model.obligations()));
     assert!(registry.appointments().eq(model.appointments()));
+    assert_eq!(Vec::from_iter(registry.cover.lines(LineFilter::default())), model.lines());
+    let mut members = (0..model.parties().len() as u64).map(PartyId);
+    assert!(members.all(|member| registry.cover.prices(member) == model.prices(member)));
     assert!(registry.motions().eq(model.motions()));
     assert_eq!(registry.governors(), model.governors());
     assert_eq!(&**registry.epoch(), model.seats().epoch());
@@ -190,14 +194,14 @@ fn block_at(state: &State, time: u64, closes: bool) -> Block {
 
 #[test]
 fn the_ledger_does_what_its_rules_say() {
-    let (tally, _) = compare(15, None, false);
+    let (tally, _) = compare(15, None, Also::Nothing);
     let missed = Vec::from_iter(FAILURES.iter().filter(|it| !tally.contains_key(it)));
     assert!(missed.iter().all(|it| matches!(it, MotionsQuota | LedgerFull)), "none was {missed:?}");
 }
 
 #[test]
 fn the_ledger_does_what_its_rules_say_about_obligations() {
-    let (tally, events) = compare(18, Some(0.7), false);
+    let (tally, events) = compare(18, Some(0.7), Also::Nothing);
     let missed = Vec::from_iter(OF_CLEARING.iter().filter(|outcome| !tally.contains_key(outcome)));
     assert!(
         missed.is_empty() && events.len() == 9,
@@ -207,7 +211,7 @@ fn the_ledger_does_what_its_rules_say_about_obligations() {
 
 #[test]
 fn the_ledger_does_what_its_rules_say_about_turns_ids_and_flags() {
-    let (tally, _) = compare(18, Some(0.5), true);
+    let (tally, _) = compare(18, Some(0.5), Also::Guards);
     let new = [
         OutOfTurn,
         Repeated,
@@ -223,13 +227,30 @@ fn the_ledger_does_what_its_rules_say_about_turns_ids_and_flags() {
     assert!(missed.is_empty(), "none was {missed:?}");
 }
 
+#[test]
+fn the_ledger_does_what_its_rules_say_about_cover() {
+    let (tally, _) = compare(12, Some(0.7), Also::Cover);
+    let new =
+        [Uncovered, NoLine, PricesExpired, PricesOutOfOrder, PledgeLimit, NotPledged, ClosedOut];
+    let missed = Vec::from_iter(new.iter().filter(|outcome| !tally.contains_key(outcome)));
+    assert!(missed.is_empty(), "none was {missed:?}");
+}
+
+/// What the dice draw of protocol 3.
+#[derive(Clone, Copy, PartialEq)]
+enum Also {
+    Nothing,
+    Guards,
+    Cover,
+}
+
 /// Returns how often each outcome and each kind of event came about.
 fn compare(
     count: u64,
     clearing: Option<f64>,
-    has_guards: bool,
+    also: Also,
 ) -> (BTreeMap<Outcome, u64>, BTreeMap<&'static str, u64>) {
-    let mut events = BTreeMap::new();
+    let (mut events, has_guards) = (BTreeMap::new(), also == Also::Guards);
     let keys = Vec::from_iter((1..48).map(|seed| SecretKey::from_seed([seed; 32]).public()));
     let template = development::genesis(1, 0, Timestamp(3 * DAY - 20_000));
     let (serial, parallel) = (Executor::serial(), Executor::new(3).with_grain(NonZeroUsize::MIN));
@@ -244,6 +265,7 @@ fn compare(
             dated: Vec::new(),
             clearing,
             guards: has_guards.then(Default::default),
+            has_cover: also == Also::Cover,
             upkeep,
             now: 0,
         };

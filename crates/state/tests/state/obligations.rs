@@ -2,7 +2,10 @@
 //!
 //! Account 20 has 1,000 of the security 21, and so on. Each has 10^8 cash, and is its member's first.
 
+mod amendments;
 mod attacks;
+mod cover;
+mod house;
 mod rules;
 mod storage;
 

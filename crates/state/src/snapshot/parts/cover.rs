@@ -11,9 +11,8 @@ use super::{Chunks, PartReader, Patches, Vetting};
 use crate::State;
 use crate::change_log::ChangeLog;
 
-/// All the lines, pledges and prices that a member can have take 3 MiB. The rest is room for 32 days' counts
-/// of each of 15,000 venues.
-const MAX_CHUNK_BYTES: usize = 16 << 20;
+/// All the lines, pledges and prices that a member can have take 3 MiB. The rest is room for the counts of its mandates.
+const MAX_CHUNK_BYTES: usize = 12 << 20;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Digests {

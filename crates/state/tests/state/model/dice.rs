@@ -19,6 +19,7 @@ pub(super) struct Dice {
     pub clearing: Option<f64>,
     /// Absent unless turns, ids and flags are drawn too.
     pub guards: Option<super::guards::Drawn>,
+    pub has_cover: bool,
     pub upkeep: f64,
     /// The time of the block that is being drawn.
     pub now: u64,
@@ -286,6 +287,8 @@ impl Dice {
                 let is_upkeep = self.rng.random_bool(self.upkeep);
                 let transaction = if is_upkeep {
                     self.upkeep(model)
+                } else if self.has_cover && self.rng.random_bool(0.15) {
+                    self.of_cover(model)
                 } else if self.clearing.is_some_and(|share| self.rng.random_bool(share)) {
                     self.of_clearing(model)
                 } else {
