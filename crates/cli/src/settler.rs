@@ -5,12 +5,13 @@ use std::{convert::Infallible, sync::Arc, time::Duration};
 use anyhow::{Result, ensure};
 use serde_json::json;
 use tallyrun_client::{Client, Signer};
-use tallyrun_protocol::{SecretKey, api::ObligationFilter, development};
+use tallyrun_protocol::{PartyId, SecretKey, api::ObligationFilter, development};
 use tallyrun_settler::{Event, Round, Settler};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{
     output::{self, Exit, Output},
+    parties::Party,
     session::Connection,
     signers::Signers,
 };
@@ -19,16 +20,22 @@ use crate::{
 ///
 /// It acts for the members whose keys it has, and for those that have appointed a venue whose key it has. It
 /// keeps no file, may be killed at any time, and can run beside other settlers.
+///
+/// It plans freely for two members if each has the other's line, or is trusted. Otherwise all their due nets
+/// settle whole and at once, or none does.
 #[derive(clap::Args)]
 #[command(after_help = "Example:
   tallyrun upkeep grant-mandate --member birch --venue house-settler --cash-per-day 0 --units-per-day 0 --key birch.key
   tallyrun upkeep appoint --member birch --venue house-settler --settles --key birch.key
-  tallyrun settler --key house-settler.key")]
+  tallyrun settler --trust house --key house-settler.key")]
 pub(crate) struct Args {
     /// The most envelopes that it has on their way. It has fewer while results come late
     #[arg(long, default_value_t = Settler::DEFAULT_ENVELOPES as u16, value_name = "N")]
     #[arg(value_parser = clap::value_parser!(u16).range(1..))]
     envelopes: u16,
+    /// A member, such as the house, whose gains may be paid before its losses although no line binds it; repeat it for several
+    #[arg(long, value_name = "MEMBER")]
+    trust: Vec<Party>,
     #[command(flatten)]
     signers: Signers,
     #[command(flatten)]
@@ -53,7 +60,12 @@ async fn settle(mut args: Args, output: Output) -> Result<Infallible> {
         keys.push(Arc::new(development_key().into()));
     }
     ensure!(keys.len() <= Settler::MAX_KEYS, "give at most {} keys", Settler::MAX_KEYS);
+    let mut trusted = Vec::new();
+    for member in &args.trust {
+        trusted.push(member.id(&session).await?);
+    }
     let mut settler = Settler {
+        trusted,
         client: session.client.clone(),
         keys: keys.into_iter().map(|key| key as Arc<dyn Signer>).collect(),
         envelopes: args.envelopes.into(),
@@ -73,8 +85,12 @@ async fn settle(mut args: Args, output: Output) -> Result<Infallible> {
     }
 }
 
-/// It begins with the first obligation, so that a devnet without any is not followed block by block.
-pub(crate) async fn run_for_a_devnet(client: Client) {
+/// It begins with the first obligation, so that a devnet without any is not followed block by block. It
+/// trusts the network's house.
+pub(crate) async fn run_for_a_devnet(
+    client: Client,
+    house: impl AsyncFn() -> Result<Option<PartyId>>,
+) {
     let timeout = Duration::from_secs(30);
     let is_needed = async || {
         let listed = client.obligations(ObligationFilter::default(), timeout).await;
@@ -83,8 +99,14 @@ pub(crate) async fn run_for_a_devnet(client: Client) {
     while !is_needed().await {
         tokio::time::sleep(Duration::from_millis(500)).await;
     }
+    let trusted = loop {
+        match house().await {
+            Ok(house) => break Vec::from_iter(house),
+            Err(_) => tokio::time::sleep(Duration::from_secs(1)).await,
+        }
+    };
     let keys = vec![Arc::new(development_key()) as Arc<dyn Signer>];
-    let settler = Settler { client, keys, envelopes: Settler::DEFAULT_ENVELOPES, timeout };
+    let settler = Settler { client, keys, trusted, envelopes: Settler::DEFAULT_ENVELOPES, timeout };
     let Err(error) = settler.run(drop).await;
     output::note(format!("the settler has stopped: {error}"));
 }

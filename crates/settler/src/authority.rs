@@ -43,7 +43,7 @@ pub(crate) struct Authority {
     with_settler: HashSet<PartyId>,
     suspended: HashSet<PartyId>,
     /// For each member, the keys with which somebody else can settle for it.
-    other_keys: HashMap<PartyId, Vec<PublicKey>>,
+    pub other_keys: HashMap<PartyId, Vec<PublicKey>>,
 }
 
 impl Authority {
@@ -101,6 +101,7 @@ impl Authority {
         sides.iter().any(|side| self.represented.contains(&side.member))
             && sides.iter().all(|side| {
                 side.mark != Mark::Stopped
+                    && !side.withheld
                     && !self.suspended.contains(&side.member)
                     && (self.represented.contains(&side.member) || !is_needed(&side.member))
             })

@@ -7,7 +7,7 @@
 use foldhash::HashMap;
 use tallyrun_protocol::{Obligation, PartyId, Timestamp};
 
-use crate::{cover::members_of, pass::Set};
+use crate::{lines::pair_of, pass::Set};
 
 #[derive(Default)]
 pub(crate) struct Budget {
@@ -33,7 +33,7 @@ impl Budget {
         let work = set.work();
         self.spend(work);
         for (obligation, _) in &set.legs {
-            let members @ [one, other] = members_of(obligation);
+            let members @ [one, other] = pair_of(obligation);
             self.pairs.entry(members).or_default();
             for member in [one].into_iter().chain((other != one).then_some(other)) {
                 *self.spent.entry(member).or_default() += work / set.legs.len() as u64;
@@ -46,7 +46,7 @@ impl Budget {
     }
 
     pub(crate) fn allows(&self, obligation: &Obligation) -> bool {
-        self.serves(members_of(obligation))
+        self.serves(pair_of(obligation))
     }
 
     fn serves(&self, members: [PartyId; 2]) -> bool {

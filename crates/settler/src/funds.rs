@@ -1,26 +1,28 @@
 //! A round's balances in one list, and obligations as what they move between those.
 
+use ethnum::U256;
 use foldhash::HashMap;
-use tallyrun_protocol::{AccountId, Amounts, AssetId, Digest, Obligation, PartyId};
+use tallyrun_protocol::{AccountId, Amounts, AssetId, Obligation};
 
 use crate::claims::Claims;
-use crate::cover::{Pair, Stake, Tie, Ties, pair_of};
+use crate::lines::{LineId, Pair, Stake, pair_of};
+use crate::ties::Tie;
 use crate::view::View;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) enum Position {
     Balance(AccountId, AssetId),
-    /// What the set pays of this member's losses, less what it takes from its cover. Each set begins with none.
-    Credit(Pair, PartyId),
-    /// A token, which this net takes and the one before it in its [ring](Tie::AllOrNone) gives.
-    Link(Digest),
-    /// Credit comes from here, and goes here. It is never short.
+    /// What a line has room for. A loss makes room for a gain in its own set, and none for the next set.
+    Room(LineId),
+    /// The tokens of a pair's [tie](Tie), on their way from its first net to the others.
+    TokensOut(Pair),
+    TokensBack(Pair),
+    /// Room and tokens come from here, and go here. It is never short.
     Void,
 }
 
 pub(crate) struct Funds<'a> {
-    view: &'a View,
-    pub ties: &'a Ties,
+    pub view: &'a View,
     underway: &'a Claims,
     places: HashMap<Position, usize>,
     pub positions: Vec<Position>,
@@ -33,10 +35,13 @@ pub(crate) struct Leg<'a> {
     pub obligation: &'a Obligation,
     pub size: u128,
     is_divisible: bool,
-    /// Such a leg must name its size.
     pub is_tied: bool,
-    /// Of the quantity and the cash, and then what its tie takes and what it gives.
-    pub flows: [Flow; 4],
+    /// Of the quantity and of the cash.
+    pub funds: [Flow; 2],
+    /// Of the lines that the two members give each other.
+    rooms: [(Flow, Stake); 2],
+    /// What its tie takes, and what it gives.
+    tokens: [Flow; 2],
 }
 
 /// What all of a leg moves from one place in the funds to another.
@@ -45,66 +50,55 @@ pub(crate) struct Flow {
     pub from: usize,
     pub to: usize,
     pub amount: u128,
-    /// It would be so much more, but for the surplus of a cover.
-    spared: u128,
 }
 
 impl<'a> Funds<'a> {
-    pub(crate) fn new(view: &'a View, ties: &'a Ties, underway: &'a Claims) -> Self {
+    pub(crate) fn new(view: &'a View, underway: &'a Claims) -> Self {
         let places = HashMap::default();
-        Self { view, ties, underway, places, positions: Vec::new(), sure: Vec::new() }
+        Self { view, underway, places, positions: Vec::new(), sure: Vec::new() }
     }
 
     /// Nothing if an account is frozen, if it is too large, or if its tie makes it wait.
     pub(crate) fn leg(&mut self, obligation: &'a Obligation) -> Option<Leg<'a>> {
         let &Obligation { low, high, asset, currency, quantity, cash, .. } = obligation;
+        let view = self.view;
         let largest = quantity.unsigned_abs().max(cash.unsigned_abs());
-        // One that has come to nothing is settled too, to end it.
-        let size = obligation.remaining().size().max(1);
-        let tie = self.ties.on(obligation);
-        if !self.view.accounts.is_open(low.account)
-            || !self.view.accounts.is_open(high.account)
+        if !view.accounts.is_open(low.account)
+            || !view.accounts.is_open(high.account)
             || largest >> 112 > 0
-            || tie.is_some() && size > u128::from(u64::MAX)
         {
             return None;
         }
-        let [takes, gives] =
-            tie.map_or(Some(Default::default()), |tie| self.flows_of(tie, obligation))?;
-        let flows = [
+        let funds = [
             self.flow([low, high].map(|side| Position::Balance(side.account, asset)), quantity),
             self.flow([high, low].map(|side| Position::Balance(side.account, currency)), cash),
-            takes,
-            gives,
         ];
-        let is_small = |flow: &Flow| flow.amount + flow.spared <= u128::from(u64::MAX);
-        let is_divisible = !obligation.whole
-            && flows.iter().all(is_small)
-            && !matches!(tie, Some(Tie::AllOrNone { .. }));
-        Some(Leg { obligation, size, is_divisible, is_tied: tie.is_some(), flows })
+        let pair = pair_of(obligation);
+        let mut rooms = [Default::default(); 2];
+        for (line, room) in view.lines.of(pair).zip(&mut rooms) {
+            let stake = view.lines.stake(line, obligation)?;
+            *room = (self.flow([Position::Room(line), Position::Void], stake.worth), stake);
+        }
+        let is_tied = view.is_tied(obligation);
+        let tokens = if is_tied {
+            self.tokens(view.nets.tie(obligation), pair)?
+        } else {
+            Default::default()
+        };
+        // One that has come to nothing is settled too, to end it.
+        let size = obligation.remaining().size().max(1);
+        let is_divisible = !obligation.whole && !is_tied && largest <= u128::from(u64::MAX);
+        Some(Leg { obligation, size, is_divisible, is_tied, funds, rooms, tokens })
     }
 
-    fn flows_of(&mut self, tie: Tie, net: &Obligation) -> Option<[Flow; 2]> {
-        let credit = |member| Position::Credit(pair_of(net), member);
-        let ((from, takes), (to, gives), spared) = match tie {
-            Tie::Value(Stake { gainer, loser, covers, surplus, pays }) => {
-                ((credit(gainer), covers - surplus), (credit(loser), pays), surplus)
-            }
-            Tie::AllOrNone { next } => ((Position::Link(net.id), 1), (Position::Link(next), 1), 0),
+    fn tokens(&mut self, tie: Tie, pair: Pair) -> Option<[Flow; 2]> {
+        use Position::{TokensBack, TokensOut, Void};
+        let (takes, gives, count) = match tie {
+            Tie::First { others } => (TokensBack(pair), TokensOut(pair), others as i128),
+            Tie::Other => (TokensOut(pair), TokensBack(pair), 1),
             Tie::NotYet => return None,
         };
-        Some([
-            Flow { spared, ..self.flow([from, Position::Void], takes as i128) },
-            self.flow([Position::Void, to], gives as i128),
-        ])
-    }
-
-    /// The leg's set is complete. It may fail by itself, so no other may count on what it pays of losses.
-    pub(crate) fn drop_credit(&mut self, leg: &Leg<'_>) {
-        let [.., gives] = leg.flows;
-        if gives.amount > 0 {
-            self.sure[gives.to] = 0;
-        }
+        Some([self.flow([takes, Void], count), self.flow([Void, gives], count)])
     }
 
     fn flow(&mut self, ends: [Position; 2], amount: i128) -> Flow {
@@ -113,14 +107,15 @@ impl<'a> Funds<'a> {
         }
         let [one, other] = ends.map(|end| self.place(end));
         let (from, to) = if amount > 0 { (one, other) } else { (other, one) };
-        Flow { from, to, amount: amount.unsigned_abs(), spared: 0 }
+        Flow { from, to, amount: amount.unsigned_abs() }
     }
 
     fn place(&mut self, position: Position) -> usize {
         *self.places.entry(position).or_insert_with(|| {
             let funds = match position {
                 Position::Balance(id, asset) => self.view.accounts.available(id, asset).into(),
-                Position::Credit(..) | Position::Link(_) => 0,
+                Position::Room(line) => self.view.lines.room(line, self.view.time),
+                Position::TokensOut(_) | Position::TokensBack(_) => 0,
                 Position::Void => i128::MAX / 2,
             };
             self.positions.push(position);
@@ -133,24 +128,32 @@ impl<'a> Funds<'a> {
 impl Leg<'_> {
     /// Each flow, with what this part moves of it. Here a part of 0 is nothing, and the ledger must allow any other.
     pub(crate) fn moves(&self, part: u128) -> impl Iterator<Item = Flow> + use<> {
-        let mut flows = self.flows;
-        if part < self.size {
-            let allowed =
-                (part > 0).then(|| self.obligation.part(part as u64).expect("the part is allowed"));
-            let Amounts { quantity, cash } = allowed.unwrap_or_default();
-            flows[0].amount = quantity.unsigned_abs();
-            flows[1].amount = cash.unsigned_abs();
-            let Flow { amount, spared, .. } = flows[2];
-            let taken = ((amount + spared) * part).div_ceil(self.size);
-            flows[2].amount = taken.saturating_sub(if 2 * part > self.size { spared } else { 0 });
-            flows[3].amount = flows[3].amount * part / self.size;
+        let [mut quantity, mut cash] = self.funds;
+        let mut rooms = self.rooms.map(|(flow, _)| flow);
+        if (1..self.size).contains(&part) {
+            let moved: Amounts = self.obligation.part(part as u64).expect("the part is allowed");
+            quantity.amount = moved.quantity.unsigned_abs();
+            cash.amount = moved.cash.unsigned_abs();
+            for (flow, (_, stake)) in rooms.iter_mut().zip(self.rooms) {
+                let (at_least, at_most) = share(flow.amount, part, self.size);
+                flow.amount = match stake.worth {
+                    1.. => at_most + stake.rounding,
+                    _ => at_least.saturating_sub(stake.rounding),
+                };
+            }
         }
-        flows.into_iter().filter(|flow| flow.amount > 0)
+        let flows = [quantity, cash, rooms[0], rooms[1], self.tokens[0], self.tokens[1]];
+        flows.into_iter().filter(move |flow| part > 0 && flow.amount > 0)
+    }
+
+    /// The places of the rooms to which it adds.
+    pub(crate) fn rooms_it_makes(&self) -> impl Iterator<Item = usize> {
+        self.rooms.iter().filter(|(_, stake)| stake.worth < 0).map(|(flow, _)| flow.to)
     }
 
     /// With a `sign` of -1 it takes the part back.
     pub(crate) fn apply(&self, part: u128, sign: i128, funds: &mut [i128]) {
-        for Flow { from, to, amount, .. } in self.moves(part) {
+        for Flow { from, to, amount } in self.moves(part) {
             funds[from] -= sign * amount as i128;
             funds[to] += sign * amount as i128;
         }
@@ -161,34 +164,66 @@ impl Leg<'_> {
         if most >= self.size {
             return self.size;
         }
-        let exact = self.size / num_integer::gcd(self.size, self.flows[1].amount);
+        if !self.is_divisible {
+            return 0;
+        }
+        let exact = self.size / num_integer::gcd(self.size, self.funds[1].amount);
+        let could_turn_into_a_gain = |part| {
+            self.rooms.iter().any(|(flow, stake)| {
+                stake.worth <= 0 && share(flow.amount, part, self.size).0 < stake.rounding
+            })
+        };
         let is_allowed = |&part: &u128| {
-            part > 0 && self.is_divisible && self.obligation.part(part as u64).is_some()
+            part > 0
+                && self.obligation.part(part as u64).is_some()
+                && (part.is_multiple_of(exact) || !could_turn_into_a_gain(part))
         };
         [most, most - most % exact].into_iter().find(is_allowed).unwrap_or(0)
     }
 
     /// The largest part up to `most` that the funds pay for without any other leg.
     pub(crate) fn affordable_part(&self, most: u128, funds: &[i128]) -> u128 {
-        let largest = |with_the_surplus: bool| {
-            let limits = self.moves(self.size).map(|flow| {
-                let spared = if with_the_surplus { flow.spared as i128 } else { 0 };
-                self.parts_for(flow, funds[flow.from] + spared).0
-            });
-            self.allowed_part(limits.fold(most, u128::min))
+        let is_there = |flow: Flow| funds[flow.from] >= flow.amount as i128;
+        if most >= self.size && self.moves(self.size).all(is_there) {
+            return self.size;
+        }
+        let gains = self.rooms.iter().filter(|(_, stake)| stake.worth > 0);
+        let rooms = gains.map(|&(flow, stake)| (flow, stake.rounding));
+        let paid = self.funds.iter().filter(|flow| flow.amount > 0).map(|&flow| (flow, 0));
+        let limit = |(flow, rounding): (Flow, u128)| {
+            self.parts_for(flow, funds[flow.from] - rounding as i128).0
         };
-        Some(largest(true)).filter(|part| 2 * part > self.size).unwrap_or_else(|| largest(false))
+        self.allowed_part(paid.chain(rooms).map(limit).fold(most.min(self.size - 1), u128::min))
     }
 
-    /// The part that moves so much of the flow, rounded down and rounded up, if it is spared nothing.
+    /// Any larger part than this one moves at least so much more of the flow.
+    pub(crate) fn least_step(&self, flow: Flow, part: u128) -> i128 {
+        if !self.is_divisible {
+            return flow.amount as i128;
+        }
+        let next = (part + 1).max(self.size.div_ceil(Obligation::MOST_PARTS)).min(self.size);
+        let [moved, then] = [part, next].map(|part| share(flow.amount, part, self.size).1);
+        (then - moved) as i128
+    }
+
+    /// The part that moves so much of the flow, rounded down and rounded up.
     pub(crate) fn parts_for(&self, flow: Flow, amount: i128) -> (u128, u128) {
-        let (amount, all) = (amount.max(0).unsigned_abs(), flow.amount + flow.spared);
-        if amount >= all {
+        let amount = amount.max(0).unsigned_abs();
+        if amount >= flow.amount {
             (self.size, self.size)
         } else if self.is_divisible {
-            (amount * self.size / all, (amount * self.size).div_ceil(all))
+            share(self.size, amount, flow.amount)
         } else {
             (0, if amount > 0 { self.size } else { 0 })
         }
     }
+}
+
+/// Of `amount`, rounded down and rounded up. `part` is at most `whole`.
+fn share(amount: u128, part: u128, whole: u128) -> (u128, u128) {
+    if let Some(product) = amount.checked_mul(part) {
+        return (product / whole, product.div_ceil(whole));
+    }
+    let (quotient, rest) = (U256::from(amount) * U256::from(part)).div_rem(whole.into());
+    (quotient.as_u128(), quotient.as_u128() + u128::from(rest > 0))
 }

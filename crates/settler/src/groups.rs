@@ -6,11 +6,12 @@ use foldhash::{HashMap, HashSet, quality::RandomState};
 use tallyrun_protocol::{Digest, Obligation};
 
 use crate::{
-    cover::{Pair, pair_of},
     funds::Funds,
-    pass::Tactic,
+    lines::{Pair, pair_of},
+    pass::{LARGE_GROUP, Tactic},
     rings::Search,
-    trim::{Choice, serve_by_rank, trim},
+    service::serve_by_rank,
+    trim::{Choice, trim},
 };
 
 #[derive(Clone, Copy)]
@@ -32,8 +33,8 @@ pub(crate) fn group<'a>(
     let shuffle = RandomState::default();
     chosen.sort_by_cached_key(|(obligation, _)| shuffle.hash_one(obligation.id));
     let mut groups = VecDeque::<Vec<Candidate>>::new();
-    let mut add = |family: &[Chosen<'_>], ring| {
-        for kin in family.chunks(tactic.group) {
+    let mut add = |family: &[Chosen<'_>], ring, most_legs| {
+        for kin in family.chunks(most_legs) {
             let candidates =
                 kin.iter().map(|&(&Obligation { id, .. }, share)| Candidate { id, share, ring });
             match groups.back_mut().filter(|last| last.len() + kin.len() <= tactic.group) {
@@ -42,37 +43,88 @@ pub(crate) fn group<'a>(
             }
         }
     };
-    add(&take_first_served(&mut chosen, &mut funds), None);
+    let (served, outranked) = take_first_served(&mut chosen, &mut funds);
+    add(&served, None, tactic.group);
     if let Some(search) = tactic.rings {
-        for (number, ring) in
-            take_rings(&mut chosen, &mut funds, search, tactic.group).iter().enumerate()
-        {
-            add(ring, Some(number));
+        let rings = take_rings(&mut chosen, &mut funds, search, tactic.group);
+        for (number, ring) in rings.iter().enumerate() {
+            add(ring, Some(number), tactic.group);
         }
     }
+    chosen.retain(|(obligation, _)| !outranked.contains(&obligation.id));
     let family = |&(obligation, _): &Chosen<'_>| {
-        if tactic.by_pairs || funds.ties.on(obligation).is_some() {
-            shuffle.hash_one(pair_of(obligation))
+        let is_tied = funds.view.is_tied(obligation);
+        if tactic.by_pairs || is_tied {
+            (shuffle.hash_one(pair_of(obligation)), is_tied)
         } else {
-            shuffle.hash_one(obligation.asset)
+            (shuffle.hash_one(obligation.asset), is_tied)
         }
     };
     chosen.sort_by_cached_key(family);
-    chosen.chunk_by(|one, next| family(one) == family(next)).for_each(|kin| add(kin, None));
+    for kin in chosen.chunk_by(|one, next| family(one) == family(next)) {
+        let (_, is_tied) = family(&kin[0]);
+        add(kin, None, if is_tied { LARGE_GROUP } else { tactic.group });
+    }
     groups
 }
 
-/// The trades that by their rank get funds which do not suffice for all trades, in that order.
-fn take_first_served<'a>(chosen: &mut Vec<Chosen<'a>>, funds: &mut Funds<'a>) -> Vec<Chosen<'a>> {
-    let trades = chosen.iter().filter(|(obligation, _)| obligation.trade.is_some());
-    let mut choices = Vec::from_iter(
-        trades.filter_map(|&(trade, share)| Some(Choice::new(funds.leg(trade)?, share))),
-    );
-    let scarce = serve_by_rank(&mut choices, &mut funds.sure);
-    choices.retain(|choice| choice.leg.moves(choice.part).any(|flow| scarce.contains(&flow.from)));
-    let served = Vec::from_iter(choices.iter().map(|choice| (choice.leg.obligation, 1.0)));
+/// The trades that by their rank get funds which do not suffice for all trades, and the legs that bring those funds
+/// in. Each is held to its part, since they may take several envelopes. Also returns the trades that get nothing of
+/// such proceeds, which a later round of the pass would find unspent.
+fn take_first_served<'a>(
+    chosen: &mut Vec<Chosen<'a>>,
+    funds: &mut Funds<'a>,
+) -> (Vec<Chosen<'a>>, HashSet<Digest>) {
+    let (choices, scarce) = serve_the_trades(chosen, funds);
+    let trades = choices.iter().filter(|choice| choice.is_a_trade());
+    let paid_from = trades.flat_map(|trade| trade.leg.moves(trade.part)).map(|flow| flow.from);
+    let spent = HashSet::from_iter(paid_from.filter(|place| scarce.contains(place)));
+    let paid_to =
+        choices.iter().flat_map(|choice| choice.leg.moves(choice.part)).map(|flow| flow.to);
+    let proceeds = HashSet::from_iter(paid_to.filter(|place| spent.contains(place)));
+
+    let mut served = Vec::new();
+    let mut outranked = HashSet::default();
+    for choice @ &Choice { ref leg, part, .. } in &choices {
+        let spends = |places: &HashSet<usize>| {
+            choice.is_a_trade() && leg.moves(leg.size).any(|flow| places.contains(&flow.from))
+        };
+        let brings_proceeds = leg.moves(part).any(|flow| proceeds.contains(&flow.to));
+        if part > 0 && spends(&spent) || brings_proceeds {
+            served.push((leg.obligation, part as f64 / leg.size as f64));
+        } else if spends(&proceeds) {
+            outranked.insert(leg.obligation.id);
+        }
+    }
     take_out(chosen, served.iter());
-    served
+    (served, outranked)
+}
+
+/// All trades by their rank, with the nets that bring in what they lack. Also returns where they have lacked funds.
+fn serve_the_trades<'a>(
+    chosen: &[Chosen<'a>],
+    funds: &mut Funds<'a>,
+) -> (Vec<Choice<'a>>, HashSet<usize>) {
+    let trades = chosen.iter().filter(|(obligation, _)| obligation.trade.is_some());
+    let mut choices = Vec::from_iter(trades.filter_map(|trade| choice(trade, funds)));
+    let scarce = serve_by_rank(&mut choices, &mut funds.sure);
+    if scarce.is_empty() {
+        return (choices, scarce);
+    }
+    let nets = chosen.iter().filter(|(obligation, _)| obligation.trade.is_none());
+    let helps = |net: &Choice<'_>| {
+        !net.leg.is_tied && net.leg.moves(net.ration).any(|flow| scarce.contains(&flow.to))
+    };
+    let helpful = Vec::from_iter(nets.filter_map(|net| choice(net, funds)).filter(helps));
+    if !helpful.is_empty() {
+        choices.extend(helpful);
+        serve_by_rank(&mut choices, &mut funds.sure);
+    }
+    (choices, scarce)
+}
+
+fn choice<'a>(&(obligation, share): &Chosen<'a>, funds: &mut Funds<'a>) -> Option<Choice<'a>> {
+    Some(Choice::new(funds.leg(obligation)?, share))
 }
 
 /// The rings of which something can settle without any other leg than the nets that are tied to theirs.
@@ -82,8 +134,8 @@ fn take_rings<'a>(
     search: Search,
     most_legs: usize,
 ) -> Vec<Vec<Chosen<'a>>> {
-    let ties = funds.ties;
-    let is_tied = |&(net, _): &Chosen<'a>| ties.on(net).is_some();
+    let view = funds.view;
+    let is_tied = |&(net, _): &Chosen<'a>| view.is_tied(net);
     let mut tied = HashMap::<Pair, Vec<_>>::default();
     for net in chosen.iter().copied().filter(is_tied) {
         tied.entry(pair_of(net.0)).or_default().push(net);
@@ -91,9 +143,6 @@ fn take_rings<'a>(
     let mut rings = Vec::new();
     for places in search.rings(chosen.iter().map(|&(obligation, _)| obligation)) {
         let mut ring = Vec::from_iter(places.into_iter().map(|place| chosen[place]));
-        let choice = |&(obligation, share): &Chosen<'a>, funds: &mut Funds<'a>| {
-            Some(Choice::new(funds.leg(obligation)?, share))
-        };
         // Funds that are there go round by themselves.
         let needs_the_ring = |leg| {
             choice(leg, funds).is_some_and(|it| it.leg.affordable_part(it.ration, &funds.sure) == 0)

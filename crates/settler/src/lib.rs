@@ -4,38 +4,38 @@
 //! killed at any moment, and a rival or a stale plan costs it only the work of a refusal.
 //!
 //! It has validators agree once on what is due, and from then on follows the certified chain (`shift`, `view`,
-//! `accounts`), whose events also give each net its value (`worth`, `history`). A *pass* groups all that it may
-//! settle (`authority`, `pass`, `groups`, `rings`), less the nets that are better left out (`rationing`). Each
-//! *round* turns the next groups into sets that leave nobody short (`funds`, `trim`), whatever becomes of those that
-//! are still `underway` (`claims`, `window`). No set pays a member its gains before its losses, however stale it is
-//! (`cover`). Whoever spoils a set is kept out of the next ones (`setbacks`), and nobody gets all of the day's work
-//! (`budget`).
+//! `accounts`). A *pass* groups all that it may settle (`authority`, `pass`, `groups`, `rings`), less the nets that
+//! are better left out (`rationing`). Each *round* turns the next groups into sets that leave nobody short (`funds`,
+//! `service`, `trim`), whatever becomes of those that are still `underway` (`claims`, `window`). The room on a line
+//! is one more balance (`lines`), and the nets of two members that no line binds settle all or none (`ties`).
+//! Whoever spoils a set is kept out of the next ones (`setbacks`), and nobody gets all of the day's work (`budget`).
 
 mod accounts;
 mod authority;
 mod budget;
 mod claims;
-mod cover;
 mod funds;
 mod groups;
-mod history;
+mod lines;
 mod pass;
+mod queues;
 mod rationing;
 mod rings;
+mod service;
 mod setbacks;
 mod shift;
 #[cfg(test)]
 mod tests;
+mod ties;
 mod trim;
 mod underway;
 mod view;
 mod window;
-mod worth;
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use tallyrun_client::{AgreementError, Client, Failure, ReadError, SignError, Signer};
-use tallyrun_protocol::{Outcome, api::Code};
+use tallyrun_protocol::{Outcome, PartyId, api::Code};
 use tokio::time::sleep;
 
 use crate::shift::Shift;
@@ -47,6 +47,8 @@ pub struct Settler {
     /// Members' own keys, or those of venues that members have appointed to settle. The first that is
     /// in force pays.
     pub keys: Vec<Arc<dyn Signer>>,
+    /// The members whose gains may be paid before their losses although no line binds them, such as a house.
+    pub trusted: Vec<PartyId>,
     /// The most envelopes that it has on their way at once. Most have up to 240 legs.
     pub envelopes: usize,
     /// How long to wait for a proven answer, before saying what is wrong and trying again.

@@ -10,20 +10,21 @@ use tokio::time::Instant;
 
 use crate::budget::Budget;
 use crate::claims::{Claim, Claims};
-use crate::cover::{Pair, Ties, pair_of};
 use crate::funds::{Flow, Funds, Position};
 use crate::groups::{Candidate, group};
+use crate::lines::{LineId, Pair, pair_of};
 use crate::rationing::Rationing;
 use crate::rings::Search;
+use crate::service::rank;
 use crate::setbacks::{Setbacks, Way};
-use crate::trim::{Choice, fill, rank};
+use crate::trim::{Choice, fill};
 use crate::view::View;
 
 /// The usual legs of one envelope. A block takes little of its heaviest lanes unless the others have as much, so
 /// a few large envelopes can hold up their lanes for a second.
 const SMALL_GROUP: usize = 240;
 /// The most, which leaves an envelope work for [the most keys](crate::Settler::MAX_KEYS).
-const LARGE_GROUP: usize = 950;
+pub(crate) const LARGE_GROUP: usize = 950;
 
 /// Shares are rough, and a hundredth that is left out for that reason is too small a part to follow by itself.
 const LEEWAY: f64 = 1.02;
@@ -49,6 +50,8 @@ pub(crate) struct Set {
     pub legs: Vec<(Obligation, u64)>,
     /// The accounts that give more of something than they get.
     pub payers: HashSet<AccountId>,
+    /// The lines from whose room it takes.
+    pub lines: Vec<LineId>,
     /// Whether it is one leg, or only legs that are tied to each other.
     pub is_alone: bool,
 }
@@ -105,11 +108,9 @@ impl Pass {
         underway: impl Iterator<Item = &'a Parcel>,
         may_settle: impl Fn(&Obligation) -> bool,
     ) -> Self {
-        let due = view.due.values().map(|due| &due.obligation);
-        let ready = Vec::from_iter(due.filter(|&it| view.is_ready(it) && may_settle(it)));
-        let ties = Ties::of(view);
-        let shares =
-            if tactic.rations { ration(&ready, &ties, view) } else { vec![1.0; ready.len()] };
+        let mut ready = Vec::from_iter(view.obligations().filter(|&due| may_settle(due)));
+        drop_broken_ties(&mut ready, view);
+        let shares = if tactic.rations { ration(&ready, view) } else { vec![1.0; ready.len()] };
         let holds_back = shares.iter().any(|&share| share < 1.0);
         let sent = underway.flat_map(|parcel| &parcel.sets).flat_map(|set| &set.legs);
         let sent = HashSet::from_iter(sent.map(|(obligation, _)| obligation.id));
@@ -117,7 +118,7 @@ impl Pass {
         let chosen =
             chosen.filter(|&(obligation, share)| share > 0.0 && !sent.contains(&obligation.id));
         let no_claims = Claims::default();
-        let groups = group(chosen.collect(), Funds::new(view, &ties, &no_claims), tactic);
+        let groups = group(chosen.collect(), Funds::new(view, &no_claims), tactic);
         Self { groups, holds_back }
     }
 
@@ -132,7 +133,7 @@ impl Pass {
         view: &'a View,
     ) -> impl Iterator<Item = &'a Obligation> {
         let candidates = self.groups.iter().take(envelopes).flatten();
-        candidates.filter_map(|candidate| Some(&view.due.get(&candidate.id)?.obligation))
+        candidates.filter_map(|candidate| view.find(&candidate.id))
     }
 
     /// Envelopes may commit in any order, so none counts on what another brings in.
@@ -144,8 +145,7 @@ impl Pass {
         budget: &mut Budget,
         envelopes: usize,
     ) -> Vec<Parcel> {
-        let ties = Ties::of(view);
-        let mut funds = Funds::new(view, &ties, underway);
+        let mut funds = Funds::new(view, underway);
         let mut parcels = Vec::new();
         for group in self.groups.drain(..envelopes.min(self.groups.len())) {
             let sets = plan(&group, view, &mut funds, setbacks, budget);
@@ -159,10 +159,20 @@ impl Pass {
     }
 }
 
+/// Leaves out the tied nets of which not all can be in one set.
+fn drop_broken_ties(ready: &mut Vec<&Obligation>, view: &View) {
+    let mut counts = HashMap::<Pair, usize>::default();
+    for net in ready.iter().filter(|net| view.is_tied(net)) {
+        *counts.entry(pair_of(net)).or_default() += 1;
+    }
+    counts.retain(|&pair, &mut count| count == view.nets.count(pair) && count <= LARGE_GROUP);
+    ready.retain(|net| !view.is_tied(net) || counts.contains_key(&pair_of(net)));
+}
+
 /// Each one's share. A trade's own obligation is never held back, since its members wait for that one.
-fn ration(ready: &[&Obligation], ties: &Ties, view: &View) -> Vec<f64> {
+fn ration(ready: &[&Obligation], view: &View) -> Vec<f64> {
     let no_claims = Claims::default();
-    let mut funds = Funds::new(view, ties, &no_claims);
+    let mut funds = Funds::new(view, &no_claims);
     let mut rationing = Rationing::default();
     let mut shares = vec![1.0; ready.len()];
     let mut rationed = Vec::new();
@@ -194,8 +204,8 @@ fn plan<'a>(
     let mut rings = HashMap::<usize, Vec<_>>::default();
     let mut tied = HashMap::<Pair, Vec<_>>::default();
     for &Candidate { id, share, ring } in group {
-        let due = view.due.get(&id).filter(|due| budget.allows(&due.obligation));
-        let Some(leg) = due.and_then(|due| funds.leg(&due.obligation)) else { continue };
+        let due = view.find(&id).filter(|due| budget.allows(due));
+        let Some(leg) = due.and_then(|due| funds.leg(due)) else { continue };
         let choice = Choice { ring, ..Choice::new(leg, share) };
         match (setbacks.way(choice.leg.obligation, now), ring) {
             (Way::InASet, _) => together.push(choice),
@@ -211,10 +221,14 @@ fn plan<'a>(
     let mut kept = keep_for(&apart, &together, &mut funds.sure);
     let sets = [together].into_iter().chain(apart.into_iter().map(|choice| vec![choice]));
     let chosen = |mut set: Vec<Choice<'a>>| {
+        let rooms = set.iter().flat_map(|choice| choice.leg.rooms_it_makes());
+        let rooms_before = Vec::from_iter(rooms.map(|place| (place, funds.sure[place])));
         fill(&mut set, &mut funds.sure);
+        for (place, before) in rooms_before {
+            funds.sure[place] = funds.sure[place].min(before);
+        }
         kept.drain(..).for_each(|flow| funds.sure[flow.from] += flow.amount as i128);
         set.retain(|choice| choice.part > 0);
-        set.iter().for_each(|choice| funds.drop_credit(&choice.leg));
         (!set.is_empty()).then_some(set)
     };
     sets.chain(rings.into_values()).chain(tied.into_values()).filter_map(chosen).collect()
@@ -256,28 +270,29 @@ fn reserve(planned: Vec<Vec<Choice<'_>>>, funds: &mut Funds<'_>, view: &View) ->
         }
         courses.reserve(gains.len());
         let mut payers = HashSet::default();
+        let mut lines = Vec::new();
         for (place, gain) in gains {
-            let account = match funds.positions[place] {
-                Position::Balance(account, _) => account,
-                Position::Void => continue,
-                Position::Credit(..) | Position::Link(_) => {
-                    assert!(gain >= 0, "a set pays for what it takes from a cover");
+            match funds.positions[place] {
+                Position::Balance(account, _) => payers.extend((gain < 0).then_some(account)),
+                Position::Room(line) if gain < 0 => lines.push(line),
+                Position::Room(_) | Position::Void => continue,
+                Position::TokensOut(_) | Position::TokensBack(_) => {
+                    assert_eq!(gain, 0, "a set has all nets of a tie, or none");
                     continue;
                 }
-            };
+            }
             let course = courses.entry(place).or_default();
             course.gain += gain;
             course.need = course.need.max(-course.gain);
-            payers.extend((gain < 0).then_some(account));
         }
         let pair = pair_of(set[0].leg.obligation);
         let is_tied =
             |Choice { leg, .. }: &Choice<'_>| leg.is_tied && pair_of(leg.obligation) == pair;
         let is_alone = set.len() == 1 || set.iter().all(is_tied);
         let leg = |Choice { leg, part, .. }: Choice<'_>| {
-            (*leg.obligation, if part == leg.size && !leg.is_tied { 0 } else { part as u64 })
+            (*leg.obligation, if part == leg.size { 0 } else { part as u64 })
         };
-        sets.push(Set { legs: set.into_iter().map(leg).collect(), payers, is_alone });
+        sets.push(Set { legs: set.into_iter().map(leg).collect(), payers, lines, is_alone });
     }
     let mut claims = Vec::new();
     for (place, Course { gain, need }) in courses {

@@ -1,7 +1,7 @@
 //! After a refusal: who caused it, and what is kept out of sets for a while.
 //!
 //! A set settles whole or not at all, so one member could void each set that it is in, by settling a part
-//! first, by freezing or emptying its account for one block, or by taking back the settler's appointment.
+//! first, by freezing or emptying its account for one block, by releasing a pledge, or by taking back the settler's appointment.
 
 use std::{ops::RangeInclusive, time::Duration};
 
@@ -13,6 +13,7 @@ use tokio::time::Instant;
 
 use crate::{
     authority::Authority,
+    lines::{LineId, Lines},
     pass::{Parcel, Set},
     view::View,
 };
@@ -32,7 +33,12 @@ enum Deed {
     /// A `settle` has taken from it.
     Paid(AccountId),
     Froze(AccountId),
+    /// It has marked or withheld the obligation.
     Marked(Digest, PartyId),
+    /// This key has signed the release of a pledge to this creditor.
+    Released(PartyId, PublicKey),
+    /// It has changed a line or its prices.
+    SetTerms(PartyId),
     /// With the payer of the `settle`.
     Settled(Digest, PublicKey),
 }
@@ -68,6 +74,12 @@ impl Activity {
         match transaction {
             Transaction::Freeze { account } => note(Deed::Froze(*account)),
             Transaction::Waive(waiver) => note(Deed::Marked(waiver.obligation, waiver.member)),
+            Transaction::Withhold(flag) => note(Deed::Marked(flag.obligation, flag.member)),
+            Transaction::Release(release) => {
+                signers.iter().for_each(|&key| note(Deed::Released(release.creditor, key)));
+            }
+            Transaction::Line(terms) => note(Deed::SetTerms(terms.member)),
+            Transaction::Prices(update) => note(Deed::SetTerms(update.member)),
             Transaction::Settle(set) => {
                 set.legs.iter().for_each(|leg| note(Deed::Settled(leg.obligation, signers[0])));
             }
@@ -109,6 +121,27 @@ impl Activity {
         }
         culprits
     }
+
+    /// The members that may have taken the room on which the set had counted. A trusted one posts prices all day,
+    /// and is in every leg.
+    fn takers_of_room(
+        &self,
+        set: &Set,
+        planned_at: Height,
+        lines: &Lines,
+        authority: &Authority,
+    ) -> HashSet<PartyId> {
+        let was_done = |deed| self.was_done(deed, planned_at);
+        let mut culprits = HashSet::default();
+        for &LineId { creditor, debtor } in &set.lines {
+            let keys = authority.other_keys(debtor);
+            let has_released = keys.iter().any(|&key| was_done(Deed::Released(creditor, key)));
+            culprits.extend(has_released.then_some(debtor));
+            culprits.extend(was_done(Deed::SetTerms(creditor)).then_some(creditor));
+        }
+        culprits.retain(|member| !lines.trusted.contains(member));
+        culprits
+    }
 }
 
 /// Why a set was refused.
@@ -129,6 +162,8 @@ impl Cause {
     ) -> Self {
         let culprits = if outcome == Outcome::Unauthorized {
             view.dismissals.culprits(set, parcel.authority_read_at..=view.time)
+        } else if lacks_room(outcome) {
+            view.activity.takers_of_room(set, parcel.planned_at, &view.lines, authority)
         } else {
             view.activity.culprits(set, parcel.planned_at, outcome, authority)
         };
@@ -139,20 +174,23 @@ impl Cause {
     }
 }
 
+fn lacks_room(outcome: Outcome) -> bool {
+    matches!(outcome, Outcome::Uncovered | Outcome::PricesExpired)
+}
+
 /// Whether another `settle` has taken an obligation or the funds of this set, and so explains its refusal.
 fn was_overtaken(set: &Set, planned_at: Height, outcome: Outcome, view: &View) -> bool {
     match outcome {
         Outcome::ObligationTaken | Outcome::BadPart | Outcome::UnknownObligation => {
             set.legs.iter().any(|(then, _)| {
-                view.due
-                    .get(&then.id)
-                    .is_none_or(|now| now.obligation.remaining() != then.remaining())
+                view.find(&then.id).is_none_or(|now| now.remaining() != then.remaining())
             })
         }
         Outcome::InsufficientCash | Outcome::InsufficientSecurities => {
             set.payers.iter().any(|&payer| view.activity.was_done(Deed::Paid(payer), planned_at))
         }
-        _ => false,
+        // So does any honest trade on one of its lines.
+        _ => lacks_room(outcome) && !set.is_alone,
     }
 }
 

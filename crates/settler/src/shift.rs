@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use foldhash::HashSet;
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
-use tallyrun_client::{ReadError, UnparsedBlock};
+use tallyrun_client::{Client, ReadError, UnparsedBlock};
 use tallyrun_protocol::{AccountId, Obligation, Outcome};
 use tokio::{sync::mpsc, task::JoinSet, time::Instant};
 
@@ -12,8 +12,8 @@ use crate::{
     Error, Event, Round, Settler,
     authority::Authority,
     budget::Budget,
-    history::History,
-    pass::{Parcel, Pass, Set, Tactic},
+    lines::{Pair, pair_of},
+    pass::{LARGE_GROUP, Parcel, Pass, Set, Tactic},
     setbacks::{Cause, Setbacks},
     underway::Underway,
     view::View,
@@ -46,7 +46,10 @@ pub(crate) struct Shift<'a> {
     view: View,
     /// When it last asked for the present height.
     refreshed: Instant,
-    history: History,
+    /// Each has another validator for its home, and they take turns to list the lines.
+    readers: Vec<Client>,
+    /// The pairs with more tied nets than fit into a set, which have been reported.
+    overfull: HashSet<Pair>,
     authority: Authority,
     budget: Budget,
     setbacks: Setbacks,
@@ -89,7 +92,8 @@ impl<'a> Shift<'a> {
             _following: following,
             view: View::after(&start, due.into_iter().map(|listed| listed.obligation)),
             refreshed,
-            history: History::before(&start, settler),
+            readers: vec![settler.client.clone()],
+            overfull: HashSet::default(),
             authority: Authority::default(),
             budget: Budget::default(),
             setbacks: Setbacks::default(),
@@ -99,6 +103,7 @@ impl<'a> Shift<'a> {
             rationed_in_a_row: 0,
             has_settled: false,
         };
+        shift.view.lines.trusted.extend(&settler.trusted);
         shift.authority.keys.extend(0..settler.keys.len());
         shift.read_authority(on_event).await?;
         on_event(Event::Started { members: shift.authority.members() });
@@ -113,7 +118,9 @@ impl<'a> Shift<'a> {
         }
         // That also makes the list exact with which it began.
         self.catch_up(on_event).await?;
-        self.history.inform(&mut self.view, on_event);
+        self.read_covers().await?;
+        self.catch_up(on_event).await?;
+        self.report_overfull_ties(on_event);
         self.setbacks.forgive(Instant::now());
         self.passes += 1;
         self.has_settled = false;
@@ -142,12 +149,11 @@ impl<'a> Shift<'a> {
     }
 
     async fn begin_pass(&mut self, tactic: Tactic) -> Result<Pass, Error> {
-        self.read_accounts(
-            self.unknown_accounts(self.view.due.values().map(|due| &due.obligation)),
-        )
-        .await?;
+        self.read_accounts(self.unknown_accounts(self.view.obligations())).await?;
         let may_settle = |obligation: &_| {
-            self.authority.may_settle(obligation) && self.budget.allows(obligation)
+            self.authority.may_settle(obligation)
+                && self.budget.allows(obligation)
+                && !self.view.lines.is_closed_out(pair_of(obligation))
         };
         Ok(Pass::new(&self.view, tactic, self.underway.parcels(), may_settle))
     }
@@ -215,7 +221,12 @@ impl<'a> Shift<'a> {
     }
 
     async fn read_authority(&mut self, on_event: &mut impl FnMut(Event)) -> Result<(), Error> {
+        let Settler { client, timeout, .. } = self.settler;
         let read = Authority::read(self.settler).await?;
+        // A validator of release 0.4.1 knows no such list.
+        let has_lines = client.committee().record().protocol >= 3;
+        let lines = if has_lines { client.agreed_lines(None, *timeout).await? } else { Vec::new() };
+        self.view.lines.note_terms(&lines);
         for &lost in self.authority.keys.iter().filter(|place| !read.keys.contains(place)) {
             let key = self.settler.keys[lost].public();
             on_event(Event::Warning(format!(
@@ -228,6 +239,42 @@ impl<'a> Shift<'a> {
         self.view.authority_read_at = self.view.time;
         self.view.authority_has_changed = false;
         Ok(())
+    }
+
+    /// Reads the lines and the prices, if anything that is due depends on them.
+    async fn read_covers(&mut self) -> Result<(), Error> {
+        let lines = self.view.obligations().flat_map(|due| self.view.lines.of(pair_of(due)));
+        let creditors = HashSet::from_iter(lines.map(|line| line.creditor));
+        if creditors.is_empty() {
+            return Ok(());
+        }
+        let Settler { client, timeout, .. } = self.settler;
+        // A liar could list no room for ever, so after a pass that has settled nothing the next of f+1 is asked.
+        if !self.has_settled {
+            if self.readers.len() <= client.committee().max_faulty() {
+                self.readers.push(client.elsewhere(self.readers.len()));
+            }
+            self.readers.rotate_right(1);
+        }
+        let prices = stream::iter(creditors).map(|member| client.prices(member, *timeout));
+        let prices = prices.buffer_unordered(16).map_ok(|certified| certified.prices);
+        let (listed, prices) =
+            tokio::try_join!(self.readers[0].lines(None, *timeout), prices.try_collect())?;
+        self.view.lines.note_values(&listed, prices);
+        Ok(())
+    }
+
+    fn report_overfull_ties(&mut self, on_event: &mut impl FnMut(Event)) {
+        let View { nets, lines, .. } = &self.view;
+        let is_overfull = |&pair: &Pair| nets.count(pair) > LARGE_GROUP && !lines.binds_both(pair);
+        let overfull = HashSet::from_iter(nets.pairs().filter(is_overfull));
+        for [one, other] in overfull.difference(&self.overfull) {
+            on_event(Event::Warning(format!(
+                "members {one} and {other} have over {LARGE_GROUP} nets due, which do not fit into one \
+                 set; they wait until each member has the other's line, or is named with `--trust`"
+            )));
+        }
+        self.overfull = overfull;
     }
 
     fn unknown_accounts<'v>(&self, of: impl Iterator<Item = &'v Obligation>) -> HashSet<AccountId> {
@@ -312,7 +359,7 @@ impl<'a> Shift<'a> {
                 Instant::now(),
             );
             self.view.authority_has_changed |=
-                matches!(outcome, Outcome::Unauthorized | Outcome::Suspended);
+                matches!(outcome, Outcome::Unauthorized | Outcome::Suspended | Outcome::ClosedOut);
         }
     }
 }

@@ -1,18 +1,15 @@
 //! The planner against a few lines that stand for the ledger. `tests/test_clearing_day.py` runs the whole on validators.
 
-mod doubts;
 mod fails;
+mod lines;
 mod refusals;
-mod rivals;
 mod ties;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rand::{
-    RngExt, SeedableRng,
-    seq::{IteratorRandom, SliceRandom},
-};
+use rand::{RngExt, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
+use tallyrun_client::Listed;
 use tallyrun_protocol::*;
 use tokio::time::Instant;
 
@@ -26,6 +23,17 @@ use crate::{
 };
 
 const HOUSE: u64 = 9;
+const EURO: u64 = 7;
+
+/// What the members have agreed on.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Terms {
+    #[default]
+    AllAreTrusted,
+    /// The house is trusted, and gives each member a line without credit. A share's band is from 95 to 105.
+    Lines,
+    None,
+}
 
 /// Each account is a member's only one.
 #[derive(Default)]
@@ -33,12 +41,66 @@ struct Day {
     balances: BTreeMap<(u64, u64), i128>,
     due: BTreeMap<Digest, Obligation>,
     view: View,
+    terms: Terms,
+    authority: Authority,
 }
 
 impl Day {
     fn with(balances: &[(u64, u64, i128)]) -> Self {
         let balances = balances.iter().map(|&(account, asset, amount)| ((account, asset), amount));
         Self { balances: balances.collect(), ..Self::default() }
+    }
+
+    fn under(terms: Terms, balances: &[(u64, u64, i128)]) -> Self {
+        Self { terms, ..Self::with(balances) }
+    }
+
+    fn prices() -> PriceList {
+        let quote = |asset| {
+            let (bid, ask) = if asset == 0 || asset == EURO { (1, 1) } else { (95, 105) };
+            Quote { asset: AssetId(asset), bid, ask, pledge_limit: 0 }
+        };
+        let terms = CreditorTerms { good_until: Timestamp(u64::MAX), ..CreditorTerms::default() };
+        PriceList { member: PartyId(HOUSE), terms, quotes: (0..1_010).map(quote).collect() }
+    }
+
+    fn covers(&self) -> BTreeMap<PartyId, Worth> {
+        let prices = Self::prices();
+        let mut covers = BTreeMap::<_, Worth>::new();
+        for owed in self.due.values().filter(|_| self.terms == Terms::Lines) {
+            let members = owed.sides().map(|side| side.member);
+            if let Some(place) = members.iter().position(|&member| member == prices.member) {
+                *covers.entry(members[1 - place]).or_default() +=
+                    prices.worth(owed, owed.remaining());
+            }
+        }
+        covers
+    }
+
+    /// As the settler does for each pass. Within one, the covers follow the events.
+    fn show_lines(&mut self) {
+        let members = self.due.values().flat_map(Obligation::sides).map(|side| side.member);
+        let is_trusted = |&member: &PartyId| match self.terms {
+            Terms::AllAreTrusted => true,
+            Terms::Lines => member == PartyId(HOUSE),
+            Terms::None => false,
+        };
+        self.view.lines.trusted = members.filter(is_trusted).collect();
+        let line = |(debtor, cover)| Line {
+            creditor: PartyId(HOUSE),
+            debtor,
+            credit: Some(0),
+            pledged: Worth::ZERO,
+            worth: cover,
+            cover,
+            survivor: None,
+            pledges: Vec::new(),
+        };
+        let list = Vec::from_iter(self.covers().into_iter().map(line));
+        self.view.lines.note_terms(&list);
+        self.view
+            .lines
+            .note_values(&Listed { height: self.view.height, list }, vec![Self::prices()]);
     }
 
     fn net(
@@ -80,12 +142,19 @@ impl Day {
 
     fn show(&mut self) {
         let mut view = std::mem::take(&mut self.view);
-        let known = view.due.iter().map(|(&id, due)| (id, due.obligation)).collect();
-        let block = Checkpoint { time: view.time, ..Checkpoint::default() };
+        let known = view.due.iter().map(|(&id, due)| (id, **due)).collect();
+        let block =
+            Checkpoint { height: view.height + 1, time: view.time, ..Checkpoint::default() };
         view.observe(&block, std::iter::empty(), changes(&known, &self.due).into_iter());
         let sides = self.due.values().flat_map(Obligation::sides);
         self.show_balances(&mut view, BTreeSet::from_iter(sides.map(|side| side.account.0)));
         self.view = view;
+    }
+
+    fn begin_pass(&mut self, tactic: Tactic) -> Pass {
+        self.show();
+        self.show_lines();
+        Pass::new(&self.view, tactic, std::iter::empty(), is_not_stopped)
     }
 
     fn show_balances(&self, view: &mut View, accounts: impl IntoIterator<Item = u64>) {
@@ -120,24 +189,28 @@ impl Day {
             rests.push(obligation);
         }
         self.balances = balances.values().all(|&amount| amount >= 0).then_some(balances)?;
+        let before = self.covers();
         for rest in rests {
             match rest.remaining().size() {
                 0 => self.due.remove(&rest.id),
                 _ => self.due.insert(rest.id, rest),
             };
         }
-        Some(())
+        let after = self.covers();
+        let is_kept = |(debtor, cover): (PartyId, Worth)| {
+            after.get(&debtor).copied().unwrap_or_default() >= cover.min(Worth::ZERO)
+        };
+        before.into_iter().all(is_kept).then_some(())
     }
 
     /// The envelopes that are underway commit in a random order, and more are planned after each.
     fn settle(&mut self) {
         let mut due_before = 0;
         for number in 1..=6 {
-            self.show();
             let mut tactic = Tactic::of_pass(number, due_before, self.due.len());
             tactic.rations = number <= 3;
             due_before = self.due.len();
-            let mut pass = Pass::new(&self.view, tactic, std::iter::empty(), is_not_stopped);
+            let mut pass = self.begin_pass(tactic);
             let mut claims = Claims::default();
             let mut underway = Vec::new();
             while !pass.is_over() || !underway.is_empty() {
@@ -216,80 +289,6 @@ fn a_short_seller_delivers_what_it_has_unless_the_trade_is_whole() {
 }
 
 #[test]
-fn a_member_is_paid_its_gains_only_together_with_its_losses() {
-    // One share makes the gain look like a sale, with or without others' nets to give it a price.
-    for (shares, others) in [(0, 0), (1, 0), (1, 6)] {
-        for mark in [Mark::Stopped, Mark::None] {
-            let mut day = Day::with(&[(HOUSE, 0, 5_000_000), (0, 1, 1)]);
-            day.net((0, HOUSE), 1, shares, 1_000_000);
-            day.net((0, HOUSE), 2, 0, -1_000_000).low.mark = mark;
-            (1..=others).for_each(|seller| _ = day.net((seller, HOUSE), 1, 10, 10_000));
-            day.settle();
-            assert_eq!(day.balance(0, 0), 0);
-            assert_eq!(day.due.len() as u64, others + if mark == Mark::None { 0 } else { 2 });
-        }
-    }
-}
-
-#[test]
-fn two_members_cannot_set_a_price_by_also_trading_with_each_other() {
-    let mut day = Day::with(&[(HOUSE, 0, 5_000_000), (0, 1, 1)]);
-    day.net((0, HOUSE), 1, 1, 1_000_000);
-    day.net((0, HOUSE), 2, 0, -1_000_000).low.mark = Mark::Stopped;
-    for route in [(0, 1), (HOUSE, 1)] {
-        day.net(route, 1, 1, 1_000_000).low.mark = Mark::Stopped;
-    }
-    (2..4).for_each(|seller| _ = day.net((seller, HOUSE), 1, 10, 10_000));
-    day.settle();
-    assert_eq!(day.balance(0, 0), 0);
-}
-
-#[test]
-fn a_member_that_fails_a_small_loss_gets_the_rest_of_its_gain() {
-    let mut day = Day::with(&[(HOUSE, 0, 5_000_000)]);
-    day.net((0, HOUSE), 1, 0, 1_000_000);
-    day.net((0, HOUSE), 2, 0, -300_000).low.mark = Mark::Stopped;
-    day.settle();
-    assert_eq!(day.balance(0, 0), 700_000);
-}
-
-#[test]
-fn a_sale_that_fails_frees_no_gain_and_holds_back_no_loss() {
-    let mut day = Day::with(&[(HOUSE, 0, 5_000_000), (1, 0, 2_000)]);
-    day.net((0, HOUSE), 1, 0, 1_000);
-    day.net((0, HOUSE), 2, 0, -2_000).low.mark = Mark::Stopped;
-    day.net((1, HOUSE), 2, 0, -2_000);
-    (0..2).for_each(|seller| _ = day.net((seller, HOUSE), 3, 30, 3_000));
-    day.settle();
-    assert_eq!([day.balance(0, 0), day.balance(1, 0)], [0, 0]);
-}
-
-#[test]
-fn a_dates_own_gains_cover_its_losses_so_that_an_older_gain_stays_free() {
-    let mut day = Day::with(&[(HOUSE, 0, 5_000_000)]);
-    let older = day.net((0, HOUSE), 1, 0, 1_000).id;
-    day.net((0, HOUSE), 1, 0, 1_000).settle_at = Timestamp(5);
-    let loss = day.net((0, HOUSE), 2, 0, -1_000);
-    loss.settle_at = Timestamp(5);
-    loss.low.mark = Mark::Stopped;
-    day.view.time = Timestamp(5);
-    day.settle();
-    assert!(!day.due.contains_key(&older) && day.due.len() == 2);
-}
-
-#[test]
-fn no_net_settles_until_all_of_its_date_have_fallen_due() {
-    let mut day = Day::with(&[(HOUSE, 0, 1_000)]);
-    day.net((0, HOUSE), 1, 0, 1_000).settle_at = Timestamp(5);
-    day.settle();
-    assert_eq!(day.balance(0, 0), 0);
-    let quiet_block = Checkpoint { time: Timestamp(5), ..Checkpoint::default() };
-    day.view.observe(&quiet_block, std::iter::empty(), std::iter::empty());
-    day.settle();
-    assert_eq!(day.balance(0, 0), 1_000);
-}
-
-#[test]
 fn scarce_cash_goes_to_the_member_that_passes_it_on() {
     let mut day = Day::with(&[(0, 0, 1_001), (1, 1, 10), (2, 2, 10), (3, 3, 10), (4, 4, 10)]);
     day.net((1, 0), 1, 10, 1_001);
@@ -312,14 +311,15 @@ fn cash_is_not_kept_for_half_a_share() {
 
 #[test]
 fn no_plan_is_refused_in_any_order_of_its_envelopes_and_with_any_amounts() {
-    for seed in 0..24 {
+    for seed in 0..45 {
         let mut dice = ChaCha8Rng::seed_from_u64(seed);
         let bits = [4, 20, 70][seed as usize % 3];
-        let mut day = Day::default();
+        let terms = [Terms::AllAreTrusted, Terms::Lines, Terms::None][seed as usize / 3 % 3];
+        let mut day = Day::under(terms, &[]);
         for place in (0..=HOUSE).flat_map(|account| (0..4).map(move |asset| (account, asset))) {
             day.balances.insert(place, dice.random_range(0..1 << (bits + seed % 5).min(58)));
         }
-        let count = if seed < 3 { 2_000 } else { 30 };
+        let count = if seed < 6 { 2_000 } else { 30 };
         for _ in 0..count {
             let from = dice.random_range(0..=HOUSE);
             let route = (from, (from + dice.random_range(1..=HOUSE)) % (HOUSE + 1));
@@ -333,7 +333,7 @@ fn no_plan_is_refused_in_any_order_of_its_envelopes_and_with_any_amounts() {
             }
         }
         day.settle();
-        assert!(day.due.len() < count, "seed {seed}");
+        assert!(day.due.len() < count || terms != Terms::AllAreTrusted, "seed {seed}");
     }
 }
 
@@ -343,7 +343,12 @@ fn five_members_that_take_turns_in_all_their_pairs_leave_work_for_the_others() {
     budget.renew(Timestamp(0), 1 << 24);
     let mut legs_served = |route| {
         let net = *Day::default().net(route, 1, 1, 1);
-        let set = Set { legs: vec![(net, 0)], payers: Default::default(), is_alone: true };
+        let set = Set {
+            legs: vec![(net, 0)],
+            payers: Default::default(),
+            lines: Vec::new(),
+            is_alone: true,
+        };
         std::iter::from_fn(|| budget.allows(&net).then(|| budget.charge(&set))).count()
     };
     let pairs = (0..5).flat_map(|one| (0..=one).map(move |other| (one, other)));

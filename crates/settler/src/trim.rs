@@ -1,18 +1,15 @@
 //! Chooses the parts of a set, greedily, and by the ledger's exact rules.
 
-use std::{cmp::Reverse, collections::BTreeSet};
-
-use foldhash::{HashMap, HashSet};
-use tallyrun_protocol::{Digest, Obligation};
-
-use crate::funds::Leg;
+use crate::{
+    funds::Leg,
+    lines::pair_of,
+    service::{rank, serve_by_rank},
+};
 
 /// After so many turns a cut takes at least a thousandth of its leg. That doubles with every second turn, so that
 /// cuts cannot circle for long.
 const FINE_TURNS: u32 = 10;
 const DOUBLINGS: u32 = 10;
-/// A cent could go round a ring of trades for ever, so they are tried again only so often for each leg of the set.
-const WAKINGS: usize = 32;
 
 /// A leg of a set that is being planned.
 pub(crate) struct Choice<'a> {
@@ -31,6 +28,10 @@ impl<'a> Choice<'a> {
         Self { ration: leg.allowed_part(most), part: 0, leg, ring: None }
     }
 
+    pub(crate) fn is_a_trade(&self) -> bool {
+        self.leg.obligation.trade.is_some()
+    }
+
     fn take(&mut self, part: u128, funds: &mut [i128]) {
         self.leg.apply(self.part, -1, funds);
         self.leg.apply(part, 1, funds);
@@ -38,7 +39,7 @@ impl<'a> Choice<'a> {
     }
 
     /// Raises it to the largest part that the funds pay for without any other leg. Says whether it has grown.
-    fn take_alone(&mut self, funds: &mut [i128]) -> bool {
+    pub(crate) fn take_alone(&mut self, funds: &mut [i128]) -> bool {
         let had = self.part;
         if had < self.ration {
             self.take(0, funds);
@@ -48,47 +49,17 @@ impl<'a> Choice<'a> {
     }
 }
 
-/// The latest day's and then the smallest are the last to be served, and the first to be cut. A dated payment has
-/// no cash, and is as large as its quantity.
-pub(crate) fn rank(choice: &Choice<'_>) -> (u64, Reverse<u128>, Digest) {
-    let &Obligation { id, settle_at, quantity, cash, .. } = choice.leg.obligation;
-    (settle_at.day(), Reverse(if cash == 0 { quantity } else { cash }.unsigned_abs()), id)
-}
-
-/// Sorts the legs by rank, and gives each what it can have alone. What a leg brings in goes first to the earlier
-/// trades that lack it. Returns where trades have lacked funds.
-pub(crate) fn serve_by_rank(set: &mut [Choice<'_>], funds: &mut [i128]) -> HashSet<usize> {
-    set.sort_by_cached_key(rank);
-    let mut lacking = HashMap::<usize, Vec<usize>>::default();
-    let (mut woken, mut wakings_left) = (BTreeSet::new(), WAKINGS * set.len());
-    for newest in 0..set.len() {
-        let leg = &set[newest].leg;
-        let short = leg.moves(leg.size).filter(|flow| funds[flow.from] < flow.amount as i128);
-        for flow in short.filter(|_| leg.obligation.trade.is_some()) {
-            lacking.entry(flow.from).or_default().push(newest);
-        }
-        let mut next = Some(newest);
-        while let Some(place) = next {
-            let choice = &mut set[place];
-            if choice.take_alone(funds) {
-                let gains = choice.leg.moves(choice.leg.size);
-                let waiting = gains.filter_map(|flow| lacking.get(&flow.to)).flatten();
-                for &earlier in waiting.take(wakings_left) {
-                    wakings_left -= 1;
-                    woken.insert(earlier);
-                }
-            }
-            next = woken.pop_first();
-        }
-    }
-    lacking.into_keys().collect()
-}
-
 /// Where cash is short, cuts spread through a large set until little is left. So it first gets what each leg can
-/// have alone, then what each ring and each security can, and last what takes several.
+/// have alone, then what each tie, each ring and each security can, and last what takes several.
 pub(crate) fn fill(set: &mut [Choice<'_>], funds: &mut [i128]) {
     let asset = |choice: &Choice<'_>| choice.leg.obligation.asset;
     serve_by_rank(set, funds);
+    let tie = |choice: &Choice<'_>| choice.leg.is_tied.then(|| pair_of(choice.leg.obligation));
+    if set.iter().any(|choice| choice.leg.is_tied) {
+        set.sort_by_key(tie);
+        let ties = set.chunk_by_mut(|one, next| tie(one) == tie(next));
+        ties.filter(|nets| nets[0].leg.is_tied).for_each(|nets| trim(nets, funds));
+    }
     set.sort_by_key(|choice| choice.ring);
     let rings = set.chunk_by_mut(|one, next| one.ring == next.ring);
     rings.filter(|ring| ring[0].ring.is_some()).for_each(|ring| trim(ring, funds));

@@ -1,17 +1,16 @@
 //! What is due, and what the accounts concerned can spend, as far as the settler has followed the chain.
 
-use std::collections::BTreeSet;
-
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use tallyrun_protocol::{
-    AccountId, Change, Checkpoint, Digest, Envelope, EnvelopeResult, Height, Leg, Legs, Notice,
-    Obligation, Posting, Timestamp, Transaction,
+    AccountId, Amounts, Change, Checkpoint, Digest, Envelope, EnvelopeResult, Height, Leg, Legs,
+    Notice, Obligation, Posting, Timestamp, Transaction,
 };
 
 use crate::{
     accounts::Accounts,
+    lines::{Lines, pair_of},
     setbacks::{Activity, Dismissals},
-    worth::{Valuer, Worth},
+    ties::DueNets,
 };
 
 #[derive(Default)]
@@ -19,10 +18,9 @@ pub(crate) struct View {
     /// Of the last block that it has seen.
     pub height: Height,
     pub time: Timestamp,
-    pub due: HashMap<Digest, Box<Due>>,
-    /// Those of them that are not known to be fair.
-    odd: HashSet<Digest>,
-    valuer: Valuer,
+    pub due: HashMap<Digest, Box<Obligation>>,
+    pub nets: DueNets,
+    pub lines: Lines,
     pub accounts: Accounts,
     /// The time of the last block that it had seen when the authority was read.
     pub authority_read_at: Timestamp,
@@ -31,50 +29,27 @@ pub(crate) struct View {
     pub dismissals: Dismissals,
 }
 
-pub(crate) struct Due {
-    pub obligation: Obligation,
-    pub worth: Worth,
-}
-
 impl View {
     /// `due` is [what validators agree](tallyrun_client::Client::agreed_due) was due in that block. Its entries may
     /// be of later blocks, and nothing may be planned until the view has seen those.
     pub(crate) fn after(block: &Checkpoint, due: impl IntoIterator<Item = Obligation>) -> Self {
         let &Checkpoint { height, time, .. } = block;
-        let mut view = Self { height, time, valuer: Valuer::after(time), ..Self::default() };
+        let mut view = Self { height, time, ..Self::default() };
         due.into_iter().for_each(|obligation| view.update(obligation));
         view
     }
 
-    /// A net is not, until all of its date have fallen due: a member's losses may come a block after its gains.
-    pub(crate) fn is_ready(&self, obligation: &Obligation) -> bool {
-        obligation.trade.is_some() || obligation.settle_at <= self.valuer.complete
+    pub(crate) fn obligations(&self) -> impl Iterator<Item = &Obligation> {
+        self.due.values().map(Box::as_ref)
     }
 
-    /// The nets that are ready, and not known to be fair.
-    pub(crate) fn odd_nets(&self) -> impl Iterator<Item = &Due> {
-        self.odd.iter().map(|id| &*self.due[id]).filter(|net| self.is_ready(&net.obligation))
+    pub(crate) fn find(&self, id: &Digest) -> Option<&Obligation> {
+        self.due.get(id).map(Box::as_ref)
     }
 
-    /// The nets that may be losses, and are due but not ready.
-    pub(crate) fn falling_nets(&self) -> impl Iterator<Item = &Obligation> {
-        self.odd.iter().map(|id| &self.due[id].obligation).filter(|net| !self.is_ready(net))
-    }
-
-    /// The dates whose nets only the [history](crate::history) can value.
-    pub(crate) fn unvalued_dates(&self) -> BTreeSet<Timestamp> {
-        let unknown = self.odd_nets().filter(|net| net.worth == Worth::Unknown);
-        unknown.map(|net| net.obligation.settle_at).collect()
-    }
-
-    pub(crate) fn value(&mut self, nets: Vec<(Digest, Worth)>) {
-        for (id, worth) in nets {
-            let Some(net) = self.due.get_mut(&id) else { continue };
-            net.worth = worth;
-            if worth == Worth::Fair {
-                self.odd.remove(&id);
-            }
-        }
+    /// A trade's own obligation is an exchange at an agreed price, so it is never [tied](crate::ties).
+    pub(crate) fn is_tied(&self, obligation: &Obligation) -> bool {
+        obligation.trade.is_none() && !self.lines.binds_both(pair_of(obligation))
     }
 
     /// Takes each block in turn.
@@ -94,7 +69,7 @@ impl View {
             }
         }
         for notice in notices {
-            self.valuer.note(&notice);
+            self.nets.note_turns(&notice);
             for ending in &notice.endings {
                 self.touch(ending.instruction.account);
             }
@@ -111,11 +86,9 @@ impl View {
                 }
             }
         }
-        let valued = self.valuer.end_block(block.time);
-        self.value(valued);
+        self.nets.end_block(block.time);
         if self.due.is_empty() {
             self.due.shrink_to_fit();
-            self.odd.shrink_to_fit();
         }
         if self.accounts.len() > 4 * self.due.len() {
             self.accounts = Accounts::default();
@@ -123,12 +96,22 @@ impl View {
     }
 
     fn observe_transaction(&mut self, transaction: &Transaction) {
-        use Transaction::{Freeze, Unfreeze};
         if let Some(legs) = transaction.legs() {
             self.observe_legs(legs);
         }
-        if let &(Freeze { account } | Unfreeze { account }) = transaction {
-            self.accounts.outdate(self.height, account);
+        match transaction {
+            Transaction::Freeze { account } | Transaction::Unfreeze { account } => {
+                self.accounts.outdate(self.height, *account);
+            }
+            Transaction::Pledge(pledge) => self.touch(pledge.account),
+            Transaction::Release(release) => {
+                self.touch(release.account);
+                self.accounts.outdate(self.height, release.to);
+            }
+            Transaction::Line(terms) => {
+                self.authority_has_changed |= terms.may_open() || terms.credit.is_none();
+            }
+            _ => {}
         }
         self.authority_has_changed |=
             self.dismissals.note(self.time, transaction) || transaction.decision().is_some();
@@ -150,21 +133,22 @@ impl View {
     }
 
     fn observe_event(&mut self, change: Change, obligation: Obligation) {
+        if let Some(before) = self.due.get(&obligation.id).filter(|_| change == Change::Settled) {
+            let quantity = before.quantity - obligation.quantity;
+            let moved = Amounts { quantity, cash: before.cash - obligation.cash };
+            self.lines.note_settlement(self.height, &obligation, moved);
+        }
         if change.ends(&obligation) {
             self.due.remove(&obligation.id);
-            self.odd.remove(&obligation.id);
+            self.nets.remove(&obligation);
         } else if obligation.due_since.is_some() {
             self.update(obligation);
         }
     }
 
     fn update(&mut self, obligation: Obligation) {
-        let new = || {
-            let worth = Worth::at_sight(&obligation);
-            self.odd.extend((worth != Worth::Fair).then_some(obligation.id));
-            Box::new(Due { obligation, worth })
-        };
-        self.due.entry(obligation.id).or_insert_with(new).obligation = obligation;
+        self.nets.add(&obligation);
+        self.due.insert(obligation.id, Box::new(obligation));
     }
 
     /// The account's funds may have been moved or held, by an amount that only a new read tells.

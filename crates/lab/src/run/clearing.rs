@@ -1,4 +1,4 @@
-//! Beside the members' load, the venue books nets for one date and then settles them.
+//! Beside the members' load, the venue books nets on a house's lines for one date, and then settles them.
 
 use std::{sync::Arc, time::Duration};
 
@@ -7,9 +7,10 @@ use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tallyrun_client::{Client, Signer, Verdict};
 use tallyrun_protocol::{
-    AccountId, AssetId, Booking, Entry, Outcome, Timestamp, Transaction,
+    AccountId, AssetId, Booking, Entry, LineRule, LineTerms, PartyId, PriceUpdate, Quote,
+    SecretKey, Timestamp, Transaction,
     api::ObligationFilter,
-    development::{self, MARKET_ACCOUNTS, SECURITIES, VENUE},
+    development::{self, MARKET_ACCOUNTS, MEMBERS, SECURITIES, VENUE},
 };
 use tallyrun_settler::{Event, Settler};
 use tokio::time::{sleep, timeout};
@@ -18,6 +19,10 @@ use super::context::Run;
 
 const HOUSE: AccountId = AccountId(0);
 const PER_ENVELOPE: u64 = 500;
+const LINES_PER_ENVELOPE: usize = 7;
+/// Of a share. The house's band reaches this margin to either side.
+const PRICE: u64 = 100;
+const MARGIN: u64 = 5;
 const PATIENCE: Duration = Duration::from_secs(60);
 /// After their date.
 const SETTLED_WITHIN: Duration = Duration::from_secs(120);
@@ -42,10 +47,13 @@ impl Clearing {
     pub(crate) async fn conduct(self, run: Arc<Run>) -> Result<()> {
         let client = Client::new(run.verifier.clone(), run.config_of(VENUE))?;
         let due_us = (self.due_at * 1e6) as u64;
+        self.give_lines(&client).await?;
         self.book(&run, &client, due_us).await?;
         let keys = vec![Arc::new(development::party_key(VENUE)) as Arc<dyn Signer>];
         let envelopes = Settler::DEFAULT_ENVELOPES;
-        let settler = Settler { client: client.clone(), keys, envelopes, timeout: PATIENCE };
+        let trusted = vec![development::member_of(HOUSE)];
+        let settler =
+            Settler { client: client.clone(), keys, trusted, envelopes, timeout: PATIENCE };
         let none_is_left = async || {
             let left = client.obligations(ObligationFilter::default(), PATIENCE).await;
             left.is_ok_and(|left| left.list.is_empty())
@@ -76,6 +84,30 @@ impl Clearing {
         Ok(())
     }
 
+    /// Each member's credit is just what the purchases of the busiest take.
+    async fn give_lines(self, client: &Client) -> Result<()> {
+        let member = development::member_of(HOUSE);
+        let credit = Some((self.nets.div_ceil(SECURITIES * MEMBERS) * SECURITIES * MARGIN).into());
+        let others = (0..MEMBERS).map(PartyId).filter(|&other| other != member);
+        let line =
+            |other| Transaction::Line(LineTerms { member, other, credit, existing: false }.into());
+        let lines = Vec::from_iter(others.map(line));
+        let quote = |asset, bid, ask| Quote { asset: AssetId(asset), bid, ask, pledge_limit: 0 };
+        let shares = (1..=SECURITIES).map(|asset| quote(asset, PRICE - MARGIN, PRICE + MARGIN));
+        let prices = PriceUpdate {
+            member,
+            number: 1,
+            good_until: client.now() + Timestamp::DAY_MS,
+            quotes: [quote(0, 1, 1)].into_iter().chain(shares).collect(),
+            remove: Vec::new(),
+        };
+        let rule = LineRule { member, on: true };
+        let terms = [Transaction::Prices(prices.into()), Transaction::RequireLines(rule)];
+        let key = development::party_key(member);
+        let parts = lines.chunks(LINES_PER_ENVELOPE).chain([&terms[..]]);
+        try_join_all(parts.map(|part| send(client, part.iter().cloned(), &key))).await.map(drop)
+    }
+
     /// Through all validators in turn.
     async fn book(self, run: &Run, client: &Client, due_us: u64) -> Result<()> {
         let (settle_at, key) = (run.clock.start() + due_us / 1_000, development::party_key(VENUE));
@@ -84,18 +116,26 @@ impl Clearing {
         let sending = firsts.zip(clients.iter().cycle()).map(async |(first, client)| {
             run.clock.reach(due_us * 3 / 4 * first / self.nets).await;
             let nets = first..self.nets.min(first + PER_ENVELOPE);
-            let entries = nets.map(|nth| Entry::new(purchase(nth, settle_at)));
-            match client.submit(&client.sign(entries.collect(), &[&key])?, PATIENCE).await {
-                Verdict::Certified(certified) => {
-                    let failure =
-                        certified.result.outcomes.iter().find(|&&it| it != Outcome::Matched);
-                    ensure!(failure.is_none(), "a booking came to {failure:?}");
-                    Ok(())
-                }
-                other => bail!("a booking came to {other:?}"),
-            }
+            send(client, nets.map(|nth| purchase(nth, settle_at)), &key).await
         });
         try_join_all(sending).await.map(drop)
+    }
+}
+
+/// In one envelope, of which nothing may fail.
+async fn send(
+    client: &Client,
+    transactions: impl Iterator<Item = Transaction>,
+    key: &SecretKey,
+) -> Result<()> {
+    let envelope = client.sign(transactions.map(Entry::new).collect(), &[key])?;
+    match client.submit(&envelope, PATIENCE).await {
+        Verdict::Certified(certified) => {
+            let failure = certified.result.outcomes.iter().find(|outcome| outcome.is_failure());
+            ensure!(failure.is_none(), "a transaction of the clearing came to {failure:?}");
+            Ok(())
+        }
+        other => bail!("an envelope of the clearing came to {other:?}"),
     }
 }
 
@@ -104,6 +144,6 @@ fn purchase(nth: u64, settle_at: Timestamp) -> Transaction {
         (AccountId(MARKET_ACCOUNTS + nth / SECURITIES), AssetId(1 + nth % SECURITIES));
     let currency = AssetId::CASH;
     Transaction::Book(
-        Booking { from: HOUSE, to, asset, quantity: 1, currency, cash: 100, settle_at }.into(),
+        Booking { from: HOUSE, to, asset, quantity: 1, currency, cash: PRICE, settle_at }.into(),
     )
 }

@@ -88,7 +88,6 @@ fn a_sellers_fail_with_another_costs_a_trade_no_rank_with_its_buyer() {
 }
 
 #[test]
-#[should_panic(expected = "known issue LE20")]
 fn the_proceeds_of_many_sales_go_to_as_many_late_purchases() {
     // The odd cent and the purchases whose seller fails must not cost a try for each sale.
     for (count, cents, hopeless) in [(100, 0, 0), (70, 1, 90), (3_000, 1, 3_000)] {
@@ -101,12 +100,11 @@ fn the_proceeds_of_many_sales_go_to_as_many_late_purchases() {
         }
         day.trade((3, 0), 2, count, 10_000 * count).settle_at = TODAY;
         day.settle();
-        assert_eq!([day.balance(0, 1), day.balance(0, 2)], [count, 0], "known issue LE20");
+        assert_eq!([day.balance(0, 1), day.balance(0, 2)], [count, 0]);
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue LE21")]
 fn proceeds_go_to_the_earlier_purchase_across_envelopes() {
     for (sold, is_netted) in [(10, false), (12, false), (10, true)] {
         let plenty = [(5, 3), (6, 0), (7, 1), (8, 0), (9, 3)];
@@ -123,10 +121,6 @@ fn proceeds_go_to_the_earlier_purchase_across_envelopes() {
             sale.trade.take_if(|_| is_netted);
         }
         day.settle();
-        assert_eq!(
-            dealers.filter(|&dealer| day.balance(dealer, 1) < 10).count(),
-            0,
-            "known issue LE21"
-        );
+        assert_eq!(dealers.filter(|&dealer| day.balance(dealer, 1) < 10).count(), 0);
     }
 }

@@ -9,7 +9,8 @@ fn whoever_spoils_a_set_is_sent_alone_for_a_while_and_nobody_else_is() {
     let mut day = Day::default();
     let nets = [0, 1].map(|member| *day.net((member, HOUSE), 1, 10, 100));
     let payers = [AccountId(0), AccountId(1)].into_iter().collect();
-    let set = Set { legs: nets.map(|net| (net, 0)).into(), payers, is_alone: false };
+    let set =
+        Set { legs: nets.map(|net| (net, 0)).into(), payers, lines: Vec::new(), is_alone: false };
     let (mut froze, mut spent) = (Activity::default(), Activity::default());
     froze.note(Height(1), &Transaction::Freeze { account: AccountId(0) }, &[]);
     [0, HOUSE].into_iter().for_each(|account| spent.note_spending(Height(1), AccountId(account)));
@@ -33,15 +34,14 @@ fn refuse(
     setbacks: &mut Setbacks,
     now: Instant,
 ) {
-    day.show();
-    let mut pass = Pass::new(&day.view, Tactic::of_pass(1, 0, 1), std::iter::empty(), |_| true);
+    let mut pass = day.begin_pass(Tactic::of_pass(1, 0, 1));
     let parcel = pass
         .round(&day.view, &Setbacks::default(), &Claims::default(), &mut ample_budget(), 1)
         .remove(0);
     spoil(day);
     day.show();
     let set = &parcel.sets[0];
-    setbacks.note(set, Cause::of(set, &parcel, outcome, &day.view, &Authority::default()), now);
+    setbacks.note(set, Cause::of(set, &parcel, outcome, &day.view, &day.authority), now);
 }
 
 #[test]
@@ -68,6 +68,32 @@ fn a_member_that_dismisses_the_settler_for_a_moment_is_kept_out_and_nobody_else_
 }
 
 #[test]
+fn a_member_that_takes_its_room_by_a_release_is_kept_out_and_nobody_else_is() {
+    let mut day = Day::under(Terms::Lines, &[(HOUSE, 0, 200)]);
+    let gains = [0, 1].map(|member| *day.net((member, HOUSE), 1, 0, 100));
+    let (creditor, elsewhere) = (PartyId(HOUSE), AccountId(700));
+    let pledge = Pledge { account: elsewhere, creditor, asset: AssetId::CASH, quantity: 1 };
+    let (release, key) = (Transaction::Release(pledge.release().into()), PublicKey([1; 32]));
+    day.authority.other_keys.insert(PartyId(0), vec![key]);
+    let spoil = |day: &mut Day| day.view.activity.note(day.view.height + 1, &release, &[key]);
+    let (mut setbacks, now) = (Setbacks::default(), Instant::now());
+    refuse(&mut day, spoil, Outcome::Uncovered, &mut setbacks, now);
+    assert_eq!(gains.map(|net| setbacks.way(&net, now)), [Way::Alone, Way::InASet]);
+}
+
+#[test]
+fn no_number_of_sets_whose_room_trades_have_taken_makes_a_net_wait() {
+    let mut day = Day::under(Terms::Lines, &[(HOUSE, 0, 200)]);
+    let gains = [0, 1].map(|member| *day.net((member, HOUSE), 1, 0, 100));
+    let (mut setbacks, mut now) = (Setbacks::default(), Instant::now());
+    for _ in 0..8 {
+        now += Duration::from_secs(200);
+        refuse(&mut day, |_| {}, Outcome::Uncovered, &mut setbacks, now);
+    }
+    assert_eq!(setbacks.way(&gains[0], now + Duration::from_secs(1)), Way::InASet);
+}
+
+#[test]
 fn no_number_of_races_that_a_rival_has_won_makes_a_trade_wait() {
     for (trades, wait) in [(1, 0), (2, 1)] {
         let mut day = Day::with(&[(0, 1, 2_000), (1, 0, 2_000)]);
@@ -85,12 +111,11 @@ fn no_number_of_races_that_a_rival_has_won_makes_a_trade_wait() {
 /// The sets of a pass that searches for rings, after a set of these was refused and nothing explains it.
 fn sets_after_the_refusal_of(day: &mut Day, refused: &[Obligation]) -> Vec<Set> {
     let legs = refused.iter().map(|&obligation| (obligation, 0)).collect();
-    let set = Set { legs, payers: Default::default(), is_alone: false };
+    let set = Set { legs, payers: Default::default(), lines: Vec::new(), is_alone: false };
     let mut setbacks = Setbacks::default();
     let far_ahead = Instant::now() + Duration::from_secs(3_600);
     setbacks.note(&set, Cause::Culprits(Default::default()), far_ahead);
-    day.show();
-    let mut pass = Pass::new(&day.view, Tactic::of_pass(5, 1, 1), std::iter::empty(), |_| true);
+    let mut pass = day.begin_pass(Tactic::of_pass(5, 1, 1));
     let parcels = pass.round(&day.view, &setbacks, &Claims::default(), &mut ample_budget(), 9);
     parcels.into_iter().flat_map(|parcel| parcel.sets).collect()
 }
