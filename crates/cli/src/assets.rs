@@ -10,6 +10,7 @@ use anyhow::{Context, Error, Result, ensure};
 use tallyrun_protocol::{Asset, AssetId, CertifiedAssets, Genesis, PartyId, Symbol, ValidatorId};
 
 use crate::{
+    cover::scale::Scale,
     parties::{Names, Party},
     problems::Problems,
     session::Session,
@@ -28,6 +29,8 @@ pub(crate) struct Assets {
     parties: Names,
     /// What a date of settlement without a time means, in milliseconds after midnight UTC.
     pub settlement_time_ms: u64,
+    /// Of the members whose prices the command has read.
+    pub scales: HashMap<PartyId, Scale>,
 }
 
 /// The error for a symbol or a name that the proven list might have had.
@@ -73,7 +76,7 @@ impl Assets {
         if resolved.as_ref().is_err_and(is_unproven) {
             let (listed, parties) =
                 tokio::join!(Self::within(session, session.timeout), Names::agreed(session));
-            assets = Self { parties, ..listed };
+            assets = listed.with_parties(parties);
             resolved = resolve(&assets).await;
         }
         Ok((assets, resolved?))
@@ -103,6 +106,7 @@ impl Assets {
             seats,
             parties: Names::of_genesis(genesis),
             settlement_time_ms: 0,
+            scales: HashMap::new(),
         }
     }
 
@@ -110,6 +114,10 @@ impl Assets {
     pub(crate) fn require_whole(&self) -> Result<()> {
         let message = "the list of assets could not be proven; see `tallyrun status`";
         if self.is_whole { Ok(()) } else { Err(Error::msg(Unproven(message.into()))) }
+    }
+
+    pub(crate) fn with_parties(self, parties: Names) -> Self {
+        Self { parties, ..self }
     }
 
     pub(crate) fn party(&self, party: Party) -> Result<PartyId> {

@@ -104,7 +104,7 @@ pub(crate) struct WaiveTerms {
     /// Also refuse to settle it or to add to it, whatever remains. It works on a net that is still open
     #[arg(long)]
     stop: bool,
-    /// Stop a net although that gives up every trade in it
+    /// Before protocol 3: stop a net although that gives up every trade in it
     #[arg(long, requires = "stop")]
     all_trades: bool,
     /// Take your waiver or your stop back
@@ -124,7 +124,7 @@ impl WaiveTerms {
         let Self { obligation, last, .. } = *self;
         let member = assets.party(self.member)?;
         let mark = if self.stop {
-            if !self.all_trades {
+            if !self.all_trades && premises::marks_need_checks(session) {
                 let found = premises::agreed(vec![obligation], session).await;
                 let found = found.context(
                     "to stop it unseen, with all its trades if it is a net, add `--all-trades`",
@@ -142,7 +142,9 @@ impl WaiveTerms {
             NewMark::Waived { quantity: found.quantity, cash: found.cash, last }
         } else {
             let found = premises::find(obligation, session).await?;
-            premises::check_no_stop(&found, member)?;
+            if premises::marks_need_checks(session) {
+                premises::check_no_stop(&found, member)?;
+            }
             NewMark::Waived { quantity: found.quantity, cash: found.cash, last }
         };
         Ok(Transaction::Waive(Waiver { member, obligation, mark }.into()))
@@ -169,7 +171,7 @@ pub(crate) fn describe_set(set: &SettlementSet) -> String {
 pub(crate) fn describe_waiver(&Waiver { member, obligation, mark }: &Waiver) -> String {
     match mark {
         NewMark::None => format!("member {member} takes its mark off obligation {obligation}"),
-        NewMark::Stopped => format!("member {member} stops and gives up obligation {obligation}"),
+        NewMark::Stopped => format!("member {member} stops obligation {obligation}"),
         NewMark::Waived { last: false, .. } => {
             format!("member {member} gives up obligation {obligation}")
         }

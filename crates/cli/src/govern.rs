@@ -77,6 +77,18 @@ enum Action {
         /// The party's name or id
         party: Party,
     },
+    /// Declare a default between two members that have a line. Nothing between them settles any more
+    ///
+    /// The survivor alone can then end their obligations, and take all of the defaulter's pledges, with
+    /// `tallyrun close-out`. A second decision can name the other as the survivor.
+    CloseOut {
+        /// The name or id of the member that has failed
+        #[arg(long, value_name = "MEMBER")]
+        defaulter: Party,
+        /// The other member's
+        #[arg(long, value_name = "MEMBER")]
+        survivor: Party,
+    },
     /// Give a newcomer a seat as an observer. The approval that reaches the threshold prints its id
     AdmitObserver {
         /// What to call it
@@ -187,6 +199,10 @@ impl Args {
             }
             Action::Suspend { party } => Decision::Suspend { party: names.party(party)? },
             Action::Reinstate { party } => Decision::Reinstate { party: names.party(party)? },
+            Action::CloseOut { defaulter, survivor } => Decision::CloseOut {
+                defaulter: names.party(defaulter)?,
+                survivor: names.party(survivor)?,
+            },
             Action::AdmitObserver { name, credentials } => {
                 let credentials = read_credentials(&credentials)?;
                 next_epoch(Reconfiguration::AdmitObserver { name, credentials })

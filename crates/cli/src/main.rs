@@ -8,6 +8,7 @@ mod bulk;
 mod ceremony;
 mod clearing;
 mod confirmation;
+mod cover;
 mod dates;
 mod devnet;
 mod draft;
@@ -89,6 +90,8 @@ enum Command {
     Devnet(devnet::Args),
     #[command(flatten)]
     Transact(Box<transact::Command>),
+    #[command(flatten)]
+    Cover(Box<cover::Command>),
     Submit(bulk::Args),
     Recover(bulk::recover::Args),
     Sign(draft::Args),
@@ -160,6 +163,7 @@ impl Command {
         matches!(
             self,
             Self::Transact(_)
+                | Self::Cover(_)
                 | Self::Submit(_)
                 | Self::Sign(_)
                 | Self::Query(Result { .. } | Ending { .. })
@@ -171,6 +175,7 @@ fn run(command: Command, output: Output) -> Result<Exit> {
     match command {
         Command::Devnet(args) => block_on(devnet::run(args, output)),
         Command::Transact(command) => block_on(transact::run(*command, output)),
+        Command::Cover(command) => block_on(cover::run(*command, output)),
         Command::Submit(args) => block_on(bulk::run(args, output)),
         Command::Recover(args) => block_on(bulk::recover::run(args, output)),
         Command::Sign(args) => block_on(draft::run(args, output)),

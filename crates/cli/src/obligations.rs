@@ -2,6 +2,7 @@
 
 mod funding;
 mod reasons;
+mod unsecured;
 
 use std::collections::{BTreeSet, HashMap};
 
@@ -15,7 +16,7 @@ use tallyrun_protocol::{
     api::{ListedObligation, ObligationFilter},
 };
 
-use self::reasons::Reason;
+use self::{reasons::Reason, unsecured::Unsecured};
 use crate::{
     assets::Assets,
     dates::SettlementDate,
@@ -55,6 +56,9 @@ pub(crate) struct Args {
     /// Sum those that are due by this date [default: by the end of today, UTC]
     #[arg(long, value_name = "DATE", requires = "funding")]
     until: Option<SettlementDate>,
+    /// Sum what members owe each other on nets without a line, which is unsecured credit
+    #[arg(long, conflicts_with_all = ["funding", "limit", "after"])]
+    unsecured: bool,
     #[command(flatten)]
     connection: Connection,
 }
@@ -77,6 +81,9 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
         let until = args.until.map(SettlementDate::end);
         return funding::show(filter, until, &session, &assets, output).await;
     }
+    if args.unsecured {
+        return unsecured::show(filter, &session, &assets, output).await;
+    }
     let mut page = Page::read(filter, args.limit as usize, &session).await?;
     for _ in 0..MOST_REREADS {
         if page.is_overtaken {
@@ -91,7 +98,13 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
     output::note(format!("{when}, as one validator says"));
     let is_all = args.after.is_none() && next.is_none() && !is_overtaken;
     let mut text = output::count("obligations", lines.len(), is_all);
-    text.extend(lines.iter().map(|line| line.text(&assets)));
+    let mut unsecured = Unsecured::of(member, &session).await?;
+    text.extend(lines.iter().map(|line| line.text(&unsecured, &assets)));
+    lines.iter().for_each(|line| unsecured.add(&line.listed.obligation));
+    if !unsecured.is_empty() {
+        text += "\nUnsecured credit on these nets, which have no line (--unsecured sums all):";
+        text += &unsecured.text(&assets);
+    }
     text.extend(next.map(|place| format!("\nThere are more: add --after {place}")));
     let next = next.map(|place| place.to_string());
     output.print(&json!({ "obligations": lines, "next": next, "all": is_all }), text);
@@ -153,13 +166,18 @@ impl Page {
 }
 
 impl Line {
-    fn text(&self, assets: &Assets) -> String {
+    fn text(&self, unsecured: &Unsecured, assets: &Assets) -> String {
         let obligation = &self.listed.obligation;
         let date = show_exact_time(obligation.settle_at);
         let reasons =
             Vec::from_iter(self.reasons.iter().map(|reason| reason.text.as_str())).join(", ");
         let state = match obligation.due_since {
             None => format!("to settle at {date}"),
+            Some(_) if reasons.is_empty() && unsecured.is_tied(obligation) => {
+                format!(
+                    "due at {date}: funded, and waits for a settler or for the two members' other nets"
+                )
+            }
             Some(_) if reasons.is_empty() => {
                 format!("due at {date}: funded, and waits for a settler")
             }

@@ -1,7 +1,7 @@
 //! What a `settle` or a `waive` takes for granted about its obligation, and the ledger does not check.
 //!
-//! A part is a bare number on the ledger, in whatever asset the obligation has. A waiver replaces the member's
-//! stop, and a stop gives up every trade of a net. So before any is signed, f+1 validators must agree on the obligation.
+//! A part is a bare number on the ledger, in whatever asset the obligation has. Before protocol 3 a waiver also lifts
+//! the member's stop, and a stop gives up every trade of a net. So f+1 validators must agree on the obligation first.
 
 use std::{collections::HashMap, ops::Range};
 
@@ -48,6 +48,11 @@ pub(crate) fn mark_of(owed: &Obligation, member: PartyId) -> Mark {
 
 pub(crate) fn is_stopped_by(owed: &Obligation, member: PartyId) -> bool {
     mark_of(owed, member) == Mark::Stopped
+}
+
+/// By the latest epoch that the client knows. From protocol 3 on, the ledger keeps marks from doing that harm.
+pub(crate) fn marks_need_checks(session: &Session) -> bool {
+    session.client.committee().record().protocol < 3
 }
 
 pub(crate) fn check_no_stop(owed: &Obligation, member: PartyId) -> Result<()> {
@@ -204,6 +209,7 @@ impl Premises {
         session: &Session,
         assets: &Assets,
     ) -> Result<()> {
+        self.all.retain(|premise| premise.claim.needs_a_check(session));
         let owed = agreed(self.all.iter().map(|it| it.obligation).collect(), session).await?;
         let mut unknown = HashMap::<_, Vec<_>>::new();
         for premise in self.all.iter_mut().filter(|it| !owed.contains_key(&it.obligation)) {
@@ -243,7 +249,10 @@ impl Premises {
         session: &Session,
         assets: &Assets,
     ) -> Result<Vec<Broken>> {
-        let due = self.all.iter().filter(|premise| is_due[premise.row]);
+        let due = self
+            .all
+            .iter()
+            .filter(|premise| is_due[premise.row] && premise.claim.needs_a_check(session));
         let owed = agreed(due.clone().map(|it| it.obligation).collect(), session).await?;
         let broken = |premise: &Premise| {
             let checked = premise.claim.check(owed.get(&premise.obligation)?, assets);
@@ -270,6 +279,10 @@ impl Premise {
 }
 
 impl Claim {
+    fn needs_a_check(self, session: &Session) -> bool {
+        !matches!(self, Self::NoStopBy(_) | Self::OneTradeOf(_)) || marks_need_checks(session)
+    }
+
     fn check(self, owed: &Obligation, assets: &Assets) -> Result<()> {
         match self {
             Self::PartIn(written) => check_asset("asset", written, asset_of_parts(owed), assets),

@@ -14,7 +14,7 @@ use tokio::time::timeout;
 
 use crate::{
     assets::Assets,
-    epoch, instructions,
+    cover, epoch, instructions,
     notices::{self, Awaited},
     obligations,
     output::{Exit, Output, table},
@@ -60,6 +60,7 @@ pub(crate) enum Command {
     },
     Instructions(instructions::list::Args),
     Obligations(obligations::Args),
+    Cover(cover::list::Args),
     Notices(notices::Args),
     /// List the assets
     Assets(Connection),
@@ -116,6 +117,7 @@ pub(crate) async fn run(command: Command, output: Output) -> Result<Exit> {
         }
         Command::Instructions(args) => instructions::list::run(args, output).await?,
         Command::Obligations(args) => obligations::run(args, output).await?,
+        Command::Cover(args) => cover::list::run(args, output).await?,
         Command::Notices(args) => notices::run(args, output).await?,
         Command::Epoch { trust, wait_for, connection } => {
             epoch::show(&connection, trust, wait_for, output).await?;

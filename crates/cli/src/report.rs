@@ -1,5 +1,7 @@
 //! Results and accounts as commands print them. `tallyrun verify` reads the JSON back.
 
+use std::collections::BTreeSet;
+
 use serde::Serialize;
 use tallyrun_client::Verdict;
 use tallyrun_protocol::{
@@ -9,7 +11,9 @@ use tallyrun_protocol::{
 
 use crate::{
     assets::Assets,
-    clearing, govern, instructions,
+    clearing,
+    cover::words,
+    govern, instructions,
     once::FirstUse,
     output::{Exit, witnesses},
     session::Session,
@@ -156,6 +160,8 @@ impl EnvelopeReport {
                 None => format!("{outcome}: transaction {index} of the block"),
             });
         }
+        let advice = BTreeSet::from_iter(result.outcomes.iter().copied().filter_map(words::advice));
+        lines.extend(advice.into_iter().map(|advice| format!("  {advice}")));
         let mut created = result.created.iter();
         if self.envelope.as_ref().is_some_and(|envelope| envelope.content().turn().is_some()) {
             let previous = created.next().filter(|&&height| height > 0);
@@ -272,53 +278,12 @@ pub(crate) fn describe(transaction: &Transaction, assets: &Assets) -> String {
             once.id,
             instructions::show_time(once.until)
         ),
-        Line(ref terms) => {
-            let (member, other) = (assets.member(terms.member), assets.member(terms.other));
-            let line = if terms.existing { "its existing line" } else { "a line" };
-            match terms.credit {
-                Some(credit) => {
-                    format!("let {member} give {other} {line} with a credit of {credit}")
-                }
-                None => format!("remove {line} that {member} gives {other}"),
-            }
-        }
-        RequireLines(rule) => {
-            let whom = if rule.on { "only on its lines" } else { "from anybody" };
-            format!("let {} take dated trades {whom}", assets.member(rule.member))
-        }
-        AppointPoster(appointment) => {
-            let poster = appointment.poster.map_or("no venue".into(), |id| format!("venue {id}"));
-            format!("let {poster} post the prices of {}", assets.member(appointment.member))
-        }
-        Prices(ref update) => {
-            let quotes = update.quotes.iter().map(|quote| {
-                let (name, most) =
-                    (assets.name(quote.asset), assets.show(quote.asset, quote.pledge_limit));
-                format!("; {name} at {} to {}, pledged up to {most}", quote.bid, quote.ask)
-            });
-            let removed =
-                update.remove.iter().map(|&asset| format!("; no price for {}", assets.name(asset)));
-            format!(
-                "post update {} of the prices of {}, good until {}{}",
-                update.number,
-                assets.member(update.member),
-                instructions::show_time(update.good_until),
-                String::from_iter(quotes.chain(removed))
-            )
-        }
-        Pledge(ref pledge) => format!(
-            "pledge {} in account {} to {}",
-            assets.show(pledge.asset, pledge.quantity),
-            pledge.account,
-            assets.member(pledge.creditor)
-        ),
-        Release(ref release) => format!(
-            "release {} that account {} has pledged to {}, into account {}",
-            assets.show(release.asset, release.quantity),
-            release.account,
-            assets.member(release.creditor),
-            release.to
-        ),
+        Line(ref terms) => words::line(terms, assets),
+        RequireLines(rule) => words::line_rule(rule, assets),
+        AppointPoster(appointment) => words::poster(appointment, assets),
+        Prices(ref update) => words::prices(update, assets),
+        Pledge(ref pledge) => words::pledge(pledge, assets),
+        Release(ref release) => words::release(release, assets),
         RequireConsent(ConsentRule { account, on: true }) => {
             format!("let account {account} take only the deliveries that its member signs")
         }

@@ -9,7 +9,8 @@ use std::{
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use tallyrun_protocol::{
-    Account, AccountId, AssetId, Digest, DuePlace, Mark, Obligation, Obligor,
+    Account, AccountId, AssetId, Digest, DuePlace, Line, Mark, Obligation, Obligor, PartyId,
+    PriceList, Timestamp,
     api::{ListedObligation, ObligationFilter, PartyStatus},
 };
 
@@ -26,6 +27,10 @@ pub enum FailReason {
     Frozen,
     LacksSecurities,
     LacksCash,
+    /// The member is the defaulter of a close-out with the other.
+    ClosedOut,
+    /// It is a gain of the member's for which the line that the member has been given has no room.
+    LacksCover,
 }
 
 pub struct Fail {
@@ -54,9 +59,12 @@ impl Client {
             .try_collect()
             .await?;
         let parties = self.list::<Vec<PartyStatus>>("/v1/parties", within).await?.list;
+        let members = accounts.values().flatten().map(|account| account.member).collect();
+        let terms = self.terms_among(members, filter.member, within).await?;
         let fail = |&ListedObligation { obligation, .. }: &ListedObligation| {
             let [low, high] = obligation.sides().map(|side| accounts.get(&side.account)?.as_ref());
-            let reasons = reasons(&obligation, [low?, high?], &parties);
+            let mut reasons = reasons(&obligation, [low?, high?], &parties);
+            reasons.extend(terms.reasons(&obligation, self.now()));
             Some((obligation.id, Fail { obligation, reasons }))
         };
         let filter = ObligationFilter { due: Some(true), ..filter };
@@ -65,6 +73,54 @@ impl Client {
         let take = |page: Vec<_>| fails.extend(page.iter().filter_map(fail));
         let height = self.page_through_obligations(filter, is_far_enough, take, within).await?;
         Ok(Listed { height, list: fails })
+    }
+
+    async fn terms_among(
+        &self,
+        members: BTreeSet<PartyId>,
+        of: Option<PartyId>,
+        within: Duration,
+    ) -> Result<Terms, ReadError> {
+        if self.committee().record().protocol < 3 {
+            return Ok(Terms::default());
+        }
+        let mut lines = self.lines(of, within).await?.list;
+        lines.retain(|line| members.contains(&line.creditor) && members.contains(&line.debtor));
+        let prices = stream::iter(BTreeSet::from_iter(lines.iter().map(|line| line.creditor)))
+            .map(|creditor| self.prices(creditor, within))
+            .buffer_unordered(ACCOUNTS_AT_ONCE)
+            .map_ok(|read| (read.prices.member, read.prices))
+            .try_collect()
+            .await?;
+        let lines = lines.into_iter().map(|line| ((line.creditor, line.debtor), line)).collect();
+        Ok(Terms { lines, prices })
+    }
+}
+
+/// Some lines by creditor and debtor, and the prices of each of their creditors.
+#[derive(Default)]
+struct Terms {
+    lines: HashMap<(PartyId, PartyId), Line>,
+    prices: HashMap<PartyId, PriceList>,
+}
+
+impl Terms {
+    fn reasons(&self, owed: &Obligation, now: Timestamp) -> Vec<(Obligor, FailReason)> {
+        let mut reasons = Vec::new();
+        for [creditor, debtor] in [[owed.low, owed.high], [owed.high, owed.low]] {
+            let Some(line) = self.lines.get(&(creditor.member, debtor.member)) else { continue };
+            if let Some(survivor) = line.survivor {
+                let defaulter = if survivor == creditor.member { debtor } else { creditor };
+                return vec![(defaulter, FailReason::ClosedOut)];
+            }
+            let prices = &self.prices[&line.creditor];
+            let room = prices.room(line, now);
+            let taken = room.units_for(prices.worth(owed, owed.remaining()));
+            if line.credit.is_some() && taken > room.units {
+                reasons.push((debtor, FailReason::LacksCover));
+            }
+        }
+        reasons
     }
 }
 

@@ -24,6 +24,8 @@ impl Reason {
             FailReason::Frozen => ["have frozen the account", "has frozen its account"],
             FailReason::LacksSecurities => ["lack securities", "lacks securities"],
             FailReason::LacksCash => ["lack cash", "lacks cash"],
+            FailReason::ClosedOut => ["are closed out", "is closed out"],
+            FailReason::LacksCover => ["lack cover", "lacks cover"],
         };
         let text = match own {
             Some(own) if own == member => format!("we {ours}"),

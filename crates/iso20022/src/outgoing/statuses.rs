@@ -140,10 +140,10 @@ fn reasons_of_a_fail(trade: &Trade, owed: &Owed) -> Vec<String> {
             (FailReason::LacksSecurities, false) => "CLAC",
             (FailReason::LacksCash, true) => "MONY",
             (FailReason::LacksCash, false) => "CMON",
-            (FailReason::Frozen | FailReason::Suspended, _) => "BLOC",
+            (FailReason::Frozen | FailReason::Suspended | FailReason::ClosedOut, _) => "BLOC",
             (FailReason::Withheld, true) => "PREA",
             (FailReason::Withheld, false) => "PRCY",
-            (FailReason::Stopped, _) => "OTHR",
+            (FailReason::Stopped | FailReason::LacksCover, _) => "OTHR",
         };
         codes.push(code.to_owned());
     }
