@@ -75,7 +75,7 @@ def sdks(rust: str, python: str, java: str, **others: str) -> dict[str, list[str
 
 SENDING = (
     "transfer instruct cancel trade sweep upkeep govern submit sign book settle waive withhold "
-    "settler"
+    "settler line prices pledge release close-out"
 )
 TABLE = {
     "submit": Row(
@@ -101,6 +101,8 @@ TABLE = {
     "series": Row(NOW, FALSE_PROOFS, sdks("series guard_from", "series", "series")),
     "used id": Row(NOW, FALSE_PROOFS, sdks("used_id", "used_id", "usedId")),
     "turns": Row(BOTH, FALSE_PROOFS, sdks("turns_at", "", "")),
+    "line": Row(NOW, FALSE_PROOFS, sdks("line", "line", "line")),
+    "prices": Row(NOW, FALSE_PROOFS, sdks("prices", "prices", "prices", command_line="cover")),
     "ending": Row(
         BOTH,
         FALSE_PROOFS,
@@ -128,11 +130,11 @@ UNPROVEN = {
     "rust": "new sign sign_with verifier committee min_height survey status unverified "
     "pending_sides pending_page obligations elsewhere validators sign_with_at "
     "instructions list now sign_at declaration ask_around confirmation resume "
-    "agreed_obligations_of "
+    "agreed_obligations_of lines agreed_lines "
     "agreed_obligation agreed_obligations agreed_pending_sides agreed_due agreed_list "
     "fails notices_since agreed_notices_since places agreed_names page_through_obligations",
-    "python": "open close sign survey instructions pending_sides obligations unverified",
-    "java": "builder sign prove pendingOf pendingFor sidesOf sidesFor obligations "
+    "python": "open close sign survey instructions pending_sides obligations lines unverified",
+    "java": "builder sign prove pendingOf pendingFor sidesOf sidesFor obligations lines "
     "minHeight memory close",
     "command_line": "devnet instructions parties mandates motions governors status pass "
     "obligations entitlements iso keys genesis config init confirm node completions help "
@@ -168,6 +170,8 @@ ANSWERS = {
     "/v1/envelopes": Fate,
     "/v1/envelopes/{id}": Fate,
     "/v1/accounts/{id}": t.CertifiedAccount,
+    "/v1/members/{id}/lines/{id}": t.CertifiedLine,
+    "/v1/members/{id}/prices": t.CertifiedPrices,
     "/v1/assets": CertifiedAssets,
     "/v1/guards/{id}": t.CertifiedGuard,
     "/v1/endings/{id}": t.CertifiedNotice | None,
@@ -210,6 +214,8 @@ class World:
 
         with t.BlockingClient(t.Client(self.genesis, network.urls, reader=MEMBER)) as client:
             client.submit(self.payment())
+            prices = t.PostPrices(0, 1, now_ms(), (t.Quote(t.CASH, 1, 1),))
+            client.submit(client.sign([prices, t.SetLine(0, 1, 5)], [MEMBER]))
             issuer = [t.SecretKey.development(ISSUER)]
             listing = client.sign([t.CreateAsset(ISSUER, "NEW", 2)], issuer)
             [self.new_asset] = client.submit(listing).result.created
@@ -260,11 +266,8 @@ class World:
             assert reading.answer == word, reading
         else:
             assert isinstance(reading.answer, list), reading
-            height = (
-                reading.answer[0]
-                if question.read in ("submit", "account", "series")
-                else question.height
-            )
+            is_of_now = TABLE[question.read].eras == NOW
+            height = reading.answer[0] if is_of_now else question.height
             [block] = self.get(f"/v1/blocks?height={height}&limit=1")
             assert reading.answer == readers.place(block["proof"])
         memory = readers.load(reading.memory)

@@ -77,6 +77,14 @@ public class Reader {
       }
       case "used id" ->
           client.usedId(MEMBER, "I-1").get().orElseThrow().outcome().name().toLowerCase();
+      case "line" -> {
+        CreditLine.Certified line = client.line(MEMBER, PartyId.parse("1")).get();
+        yield place(line.height(), line.time());
+      }
+      case "prices" -> {
+        PriceList prices = client.prices(MEMBER).get();
+        yield place(prices.height(), prices.time());
+      }
       case "assets" -> {
         var assets = List.copyOf(client.assets().get().values());
         var last = assets.get(assets.size() - 1);

@@ -114,6 +114,10 @@ async def _read_in_python(client: t.Client, question: Question) -> list[int] | s
             assert answer.series.turns == 1
         case "used id":
             return (await client.used_id(0, "I-1", timeout=timeout)).used_id.outcome
+        case "line":
+            answer = await client.line(0, 1, timeout=timeout)
+        case "prices":
+            answer = await client.prices(0, timeout=timeout)
         case "ending":
             answer = await client.ending(envelope.content.entries[-2].transaction, timeout=timeout)
         case "notices":
@@ -189,6 +193,8 @@ def command_line(question: Question) -> Reading:
                 command = ["result", envelope.id.hex()]
             case "account":
                 command = ["account", ACCOUNT]
+            case "prices":
+                command = ["cover", 0, "--prices"]
             case "assets":
                 command = ["assets"]
             case "ending":

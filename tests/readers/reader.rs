@@ -68,6 +68,8 @@ async fn read(client: &Client, question: &Question) -> Result<Value, Box<dyn Err
             turn.result.verify(&client.verifier().epochs())?;
             turn.result.proof
         }
+        "line" => client.line(PartyId(0), PartyId(1), within).await?.proof,
+        "prices" => client.prices(PartyId(0), within).await?.proof,
         "assets" => {
             let listed = client.assets(within).await?.assets();
             return Ok(json!(

@@ -87,6 +87,16 @@ pub(crate) enum Operation {
         obligation: Digest,
         member: PartyId,
     },
+    Line {
+        creditor: PartyId,
+        debtor: PartyId,
+    },
+    Lines {
+        member: Option<PartyId>,
+    },
+    Prices {
+        member: PartyId,
+    },
     Item {
         follower: Id,
         nth: u64,
@@ -212,6 +222,13 @@ impl Operation {
             ),
             Self::ObligationEnd { obligation, member } => {
                 end(Obligation::id_of_end(obligation, member)).await?
+            }
+            Self::Line { creditor, debtor } => {
+                form.of(client.line(creditor, debtor, within).await?, |line| views::line(&line))
+            }
+            Self::Lines { member } => listed(form, client.lines(member, within).await?),
+            Self::Prices { member } => {
+                form.of(client.prices(member, within).await?, |prices| views::prices(&prices))
             }
             Self::Item { follower, nth } => {
                 feed(follower)?.lock().await.item(nth, within).await?.into()

@@ -6,8 +6,9 @@
 use serde_json::{Value, json};
 use tallyrun_client::Verdict;
 use tallyrun_protocol::{
-    CertifiedAccount, CertifiedGuard, CertifiedNotice, Checkpoint, Content, Digest, End, Ending,
-    Envelope, Event, Genesis, Height, Notice, PartyId, Series, Timestamp, What,
+    CertifiedAccount, CertifiedGuard, CertifiedLine, CertifiedNotice, CertifiedPrices, Checkpoint,
+    Content, Digest, End, Ending, Envelope, Event, Genesis, Height, Notice, PartyId, PriceList,
+    Series, Timestamp, What,
 };
 
 pub(crate) fn genesis(genesis: &Genesis) -> Value {
@@ -55,6 +56,19 @@ pub(crate) fn series(certified: &CertifiedGuard) -> Value {
     let Checkpoint { height, time, .. } = certified.proof.checkpoint();
     let Series { head, turns, height: last_height } = certified.series();
     json!({ "head": head, "turns": turns, "last_height": last_height, "height": height, "time": time })
+}
+
+pub(crate) fn line(certified: &CertifiedLine) -> Value {
+    let Checkpoint { height, time, .. } = certified.proof.checkpoint();
+    let proof = json!(certified).to_string();
+    json!({ "line": certified.line, "height": height, "time": time, "proof": proof })
+}
+
+pub(crate) fn prices(certified: &CertifiedPrices) -> Value {
+    let Checkpoint { height, time, .. } = certified.proof.checkpoint();
+    let PriceList { member, terms, quotes } = &certified.prices;
+    let proof = json!(certified).to_string();
+    json!({ "member": member, "terms": terms, "quotes": quotes, "height": height, "time": time, "proof": proof })
 }
 
 pub(crate) fn notice(certified: &CertifiedNotice) -> Value {

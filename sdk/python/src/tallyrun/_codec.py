@@ -23,6 +23,7 @@ U16 = Annotated[int, 16]
 U32 = Annotated[int, 32]
 U64 = Annotated[int, 64]
 I128 = Annotated[int, "signed"]
+I256 = Annotated[int, "wide"]
 Bytes32 = Annotated[bytes, 32]
 Bytes64 = Annotated[bytes, 64]
 Bytes96 = Annotated[bytes, 96]
@@ -145,6 +146,8 @@ def _codec(hint: Any) -> _Codec:
         base, size = arguments
         if size == "signed":
             return _Codec(_write_signed, _read_signed)
+        if size == "wide":
+            return _Codec(_write_wide, _read_wide)
         if size is Sized:
             return _sized(_codec(base))
         return _integer(size) if base is int else _array(size)
@@ -190,6 +193,16 @@ def _write_signed(out: bytearray, value: int) -> None:
 def _read_signed(source: _Source) -> int:
     zigzag = source.varint(128)
     return (zigzag >> 1) ^ -(zigzag & 1)
+
+
+def _write_wide(out: bytearray, value: int) -> None:
+    if not isinstance(value, int) or value >> 255 not in (0, -1):
+        raise MalformedError(f"{value!r} is not a whole number from -2^255 to 2^255-1")
+    out += value.to_bytes(32, "little", signed=True)
+
+
+def _read_wide(source: _Source) -> int:
+    return int.from_bytes(source.take(32), "little", signed=True)
 
 
 def _sized(inner: _Codec) -> _Codec:

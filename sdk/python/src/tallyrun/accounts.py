@@ -41,7 +41,7 @@ class Account:
     holdings: tuple[Holding, ...]
     """All that it owns."""
     held: tuple[Holding, ...]
-    """The part of that which is held for pending instructions."""
+    """The part of that which is held for pending instructions, or pledged."""
     needs_consent: bool = False
     """Whether a delivery into it, of any asset but 0, needs its member's signature too."""
 

@@ -8,6 +8,8 @@ from typing import Any, Self, TypeVar
 
 from .accounts import CertifiedAccount
 from .client import DEFAULT_TIMEOUT, Client
+from .cover import Line
+from .cover_proofs import CertifiedLine, CertifiedPrices
 from .envelope import Entry, Envelope
 from .guards import CertifiedGuard
 from .keys import Signer
@@ -138,6 +140,17 @@ class BlockingClient:
         timeout: float = DEFAULT_TIMEOUT,
     ) -> Listed[ListedObligation]:
         return self._run(self._client.obligations(member, due=due, after=after, timeout=timeout))
+
+    def line(
+        self, creditor: int, debtor: int, *, timeout: float = DEFAULT_TIMEOUT
+    ) -> CertifiedLine:
+        return self._run(self._client.line(creditor, debtor, timeout=timeout))
+
+    def prices(self, member: int, *, timeout: float = DEFAULT_TIMEOUT) -> CertifiedPrices:
+        return self._run(self._client.prices(member, timeout=timeout))
+
+    def lines(self, member: int | None = None, *, timeout: float = DEFAULT_TIMEOUT) -> Listed[Line]:
+        return self._run(self._client.lines(member, timeout=timeout))
 
     def obligation_end(
         self, obligation: bytes, member: int, *, timeout: float = DEFAULT_TIMEOUT

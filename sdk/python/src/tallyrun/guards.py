@@ -10,7 +10,7 @@ from .proofs import CheckpointProof, Outcome
 
 Key = Annotated[bytes, 16]
 
-_SECTION = 2
+SECTION = 2
 
 
 @dataclass(frozen=True)
@@ -125,7 +125,7 @@ class CertifiedGuard(Canonical):
             root = self.path.root(digest("guards", encode(self.leaf)))
         if root is None:
             return None
-        section = Section(_SECTION, digest("guard-pages", encode(self.pages, U32) + root))
+        section = Section(SECTION, digest("guard-pages", encode(self.pages, U32) + root))
         if not self.sections.show(section, self.summary):
             return None
         return digest("state", encode(self.summary))

@@ -110,4 +110,12 @@ class ChangeGovernors:
     threshold: U16
 
 
-Decision = AdmitParty | SetQuotas | Suspend | Reinstate | Reconfigure | ChangeGovernors
+@dataclass(frozen=True)
+class CloseOut:
+    """Lets the survivor alone end the two members' obligations, and take their pledges."""
+
+    defaulter: U64
+    survivor: U64
+
+
+Decision = AdmitParty | SetQuotas | Suspend | Reinstate | Reconfigure | ChangeGovernors | CloseOut

@@ -88,6 +88,16 @@ class Outcome(enum.StrEnum):
     NO_CONSENT = enum.auto()
     LOWERS_F = enum.auto()
     NUMERIC_NAME = enum.auto()
+    UNCOVERED = enum.auto()
+    NO_LINE = enum.auto()
+    PRICES_EXPIRED = enum.auto()
+    PRICES_OUT_OF_ORDER = enum.auto()
+    PLEDGE_LIMIT = enum.auto()
+    NOT_PLEDGED = enum.auto()
+    CLOSED_OUT = enum.auto()
+    LINES_QUOTA = enum.auto()
+    PRICES_QUOTA = enum.auto()
+    PLEDGES_QUOTA = enum.auto()
 
 
 @dataclass(frozen=True)

@@ -20,6 +20,7 @@ from ._codec import (
     write_part,
 )
 from ._hashing import digest
+from .cover import MAX_QUOTES, AppointPoster, Pledge, PostPrices, Release, RequireLines, SetLine
 from .errors import MalformedError
 from .obligations import Obligation
 from .parties import Decision, MandateLimits, ProvenKey
@@ -417,6 +418,12 @@ Transaction = (
     | Once
     | Withhold
     | RequireConsent
+    | SetLine
+    | RequireLines
+    | AppointPoster
+    | PostPrices
+    | Pledge
+    | Release
 )
 
 
@@ -453,6 +460,16 @@ def check(transaction: Transaction) -> None:
             raise MalformedError(f"a turn's note may have at most {MAX_NOTE_BYTES} bytes")
         case Once(id=id_) if not re.fullmatch("[ -~]{1,35}", id_):
             raise MalformedError("an id is 1 to 35 printable ASCII characters")
+        case Pledge(quantity=0) | Release(quantity=0):
+            raise MalformedError("an amount must not be zero")
+        case SetLine(member, other) if member == other:
+            raise MalformedError("a line joins two different members")
+        case PostPrices(quotes=quotes, remove=remove):
+            assets = [*(quote.asset for quote in quotes), *remove]
+            if not len(set(assets)) == len(assets) <= MAX_QUOTES:
+                raise MalformedError(f"an update names up to {MAX_QUOTES} distinct assets")
+            if any(quote.bid > quote.ask for quote in quotes):
+                raise MalformedError("a bid must not be above its ask")
         case CreateAsset(decimals=decimals) if decimals > 18:
             raise MalformedError("an asset may have at most 18 decimals")
         case CreateAsset(symbol=symbol) if not re.fullmatch(r"[A-Z0-9.-]{1,12}", symbol):

@@ -12,7 +12,7 @@ import java.util.Optional;
  *
  * @param needsConsent whether a delivery into it, of any asset but 0, needs its member's signature
  * @param holdings all that it has, without the assets of which it has none
- * @param held the part of that which pending instructions have set aside
+ * @param held the part of that which pending instructions and pledges have set aside
  * @param height of the block after which this was true
  * @param proof JSON that a third party can check with {@code tallyrun verify}
  */

@@ -188,6 +188,23 @@ public final class Client implements AutoCloseable {
     return ask("obligations", timeout, read, "member", member, "after", after);
   }
 
+  /** The line with its cover and pledges, or proof that there is none. */
+  public CompletableFuture<CreditLine.Certified> line(PartyId creditor, PartyId debtor) {
+    Function<JsonNode, CreditLine.Certified> read =
+        json -> Json.read(json, CreditLine.Certified.class);
+    return ask("line", timeout, read, "creditor", creditor, "debtor", debtor);
+  }
+
+  /** The member's prices with proof, and the number of its last update. */
+  public CompletableFuture<PriceList> prices(PartyId member) {
+    return ask("prices", timeout, json -> Json.read(json, PriceList.class), "member", member);
+  }
+
+  /** The lines that the member gives or has, or with null all lines, on one validator's word. */
+  public CompletableFuture<Listed<CreditLine>> lines(PartyId member) {
+    return ask("lines", timeout, listed(CreditLine[].class), "member", member);
+  }
+
   /**
    * Follows all of a member's endings and events.
    *

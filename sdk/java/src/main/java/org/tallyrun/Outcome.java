@@ -96,7 +96,27 @@ public enum Outcome {
   /** Fewer validators could fail in the next epoch than the decision accepts. */
   LOWERS_F,
   /** A new party's name has only digits. */
-  NUMERIC_NAME;
+  NUMERIC_NAME,
+  /** The line has too little cover left in this block. */
+  UNCOVERED,
+  /** There is no such line, or a member takes dated trades only on its lines. */
+  NO_LINE,
+  /** The creditor's prices are no longer current. */
+  PRICES_EXPIRED,
+  /** The update's number is not the next of the member's prices. */
+  PRICES_OUT_OF_ORDER,
+  /** The creditor accepts no more of that asset on one line, or none at all. */
+  PLEDGE_LIMIT,
+  /** The account has not pledged so much of that asset to that creditor. */
+  NOT_PLEDGED,
+  /** The two members are in a close-out, in which only the survivor acts. */
+  CLOSED_OUT,
+  /** The member has given as many lines as one can. */
+  LINES_QUOTA,
+  /** The member would have more prices than one can. */
+  PRICES_QUOTA,
+  /** The line has as many pledges as one can. */
+  PLEDGES_QUOTA;
 
   /** A transaction that failed has changed nothing. */
   public boolean isFailure() {

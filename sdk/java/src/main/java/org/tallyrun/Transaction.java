@@ -3,6 +3,7 @@ package org.tallyrun;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.math.BigInteger;
 import java.time.Instant;
 import java.util.List;
 
@@ -37,6 +38,12 @@ public sealed interface Transaction
         Transaction.Once,
         Transaction.Withhold,
         Transaction.RequireConsent,
+        Transaction.Line,
+        Transaction.RequireLines,
+        Transaction.AppointPoster,
+        Transaction.Prices,
+        Transaction.Pledge,
+        Transaction.Release,
         Transaction.Other {
 
   /** An entry of this transaction with the sender's reference, of up to 35 characters. */
@@ -158,6 +165,57 @@ public sealed interface Transaction
 
   /** Makes an account refuse the deliveries that its member has not signed, but of asset 0. */
   record RequireConsent(AccountId account, boolean on) implements Transaction {}
+
+  /**
+   * Gives {@code other} a {@link CreditLine}, changes its credit or removes it. Only {@code member}
+   * signs.
+   *
+   * @param credit in the unit of the member's prices. It may be negative, and null removes the line.
+   * @param existing only if there is such a line already. An envelope can open 7 lines, and change a
+   *     thousand.
+   */
+  record Line(PartyId member, PartyId other, BigInteger credit, boolean existing)
+      implements Transaction {}
+
+  /** Sets whether the member takes dated trades only from those to whom it has given a line. */
+  record RequireLines(PartyId member, boolean on) implements Transaction {}
+
+  /** Names the one venue that may post the member's prices, or with null none. */
+  record AppointPoster(PartyId member, PartyId poster) implements Transaction {}
+
+  /**
+   * Changes a member's prices. Those that it does not name stay, and are current for as long.
+   *
+   * @param number one more than that of the member's last update. The first is 1.
+   * @param goodUntil the last block time at which the whole list is current
+   * @param remove the assets that are to have no price
+   */
+  record Prices(
+      PartyId member, long number, Instant goodUntil, List<Quote> quotes, List<AssetId> remove)
+      implements Transaction {
+    /** Drops what is finer than a millisecond, so that it equals its copy on the ledger. */
+    public Prices {
+      goodUntil = goodUntil.minusNanos(goodUntil.getNano() % 1_000_000);
+    }
+  }
+
+  /** Puts an amount on hold in a debtor's account, for the line that the creditor has given. */
+  record Pledge(AccountId account, PartyId creditor, AssetId asset, Amount quantity)
+      implements Transaction {
+    /** The one that gives it back to its account. */
+    public Release release() {
+      return new Release(account, creditor, asset, quantity, account);
+    }
+  }
+
+  /**
+   * Takes an amount out of what the account has pledged to the creditor.
+   *
+   * @param to the account itself or, after a close-out, any account of the survivor. Its member
+   *     signs.
+   */
+  record Release(AccountId account, PartyId creditor, AssetId asset, Amount quantity, AccountId to)
+      implements Transaction {}
 
   /**
    * A transaction of the governors or of a validator, for which there is no class.
