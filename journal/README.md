@@ -92,7 +92,7 @@ does not have was measured on one of those.
 | [Files and keys](files-and-keys.md) | One reader takes what spreadsheets save, a bulk file is checked into a spool, and one thread for each key calls a token. |
 | [ISO 20022](iso20022.md) | A folder's journal records each decision, both sides hash their way to one trade id, and what is not understood is refused. |
 | [One rule for a folder](folder-rule.md) | Only a trade's newest message is signed, and what is ambiguous is refused. |
-| [The settler](settler.md) | It is a client that keeps nothing, rations scarce funds over the whole day, sends through every lane, and values nets at a median price so that no member collects only its gains. |
+| [The settler](settler.md) | It is a client that keeps nothing, rations scarce funds over the whole day, sends through every lane, and leaves it to the ledger's lines that no member collects only its gains. |
 | [What a result lists](what-a-result-lists.md) | One function says what a transaction moves, and notices will list what a `settle` has moved. |
 | [The state](state.md) | Accounts are fixed records that are hashed in SIMD batches, and a snapshot copies only what changes. |
 | [Signatures](signatures.md) | One Ed25519 library has the last word on every processor. |

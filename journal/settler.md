@@ -1,4 +1,4 @@
-# The settler keeps nothing, and pays no gain before its loss
+# The settler keeps nothing, and guesses no price
 
 The ledger checks each `settle`, so [the settler](../docs/clearing.md#the-settler) need not be right, only useful. It has validators agree once on what is due, follows the certified chain from there, and can be killed at any moment.
 
@@ -6,6 +6,7 @@ The ledger checks each `settle`, so [the settler](../docs/clearing.md#the-settle
 rations, and cuts those that take from a position which is short. An envelope counts only on funds that are there whichever of the others come first, so hundreds can travel at once.
 
 **A net is not an exchange at an agreed price.** Who buys and sells the same shares is left with a bare payment. A settler that paid those whenever the house had the cash would let a member take its gains and fail its losses.
+For two releases the settler guessed what each net was worth, and members got round each guess. Now [the ledger checks the cover](../docs/clearing.md#lines-and-cover), and the settler only plans so as not to be refused.
 
 | Rule | Verdict |
 |---|---|
@@ -13,12 +14,25 @@ rations, and cuts those that take from a position which is short. An envelope co
 | Settle a member's nets all together or not at all | One missing share holds up all of that member's business |
 | Prices from a feed | The settler would need a file, and somebody to trust |
 | The median price of one date's nets, and a balance of value for each pair of members | That of 0.4.0. A net whose legs differ by over 10% at that price has a value, and a set may move value only towards who is owed on balance. A restart, a rival, a failed sale and a liar each broke it |
-| **The same prices from certified events, and a cover of gains that only shrinks** | [Chosen](bugs/le4-two-settlers-pay-twice.md) |
-
-Stopped and frozen nets count, although they are not sent. The median is of the house's counterparties, with one vote each. With fewer than five there is none, and only a net that goes all one way has a value.
-At first each *pair* of members had a vote, which gave two members three of five: one each with the house, and one with each other.
+| The same prices from certified events, and a cover of gains that only shrinks | [That of 0.4.1](bugs/le4-two-settlers-pay-twice.md). It missed a loss [that falls due later](bugs/u9-gains-that-no-settler-sees.md), has no price or is in another currency, and one that an accomplice takes |
+| **The ledger's lines, and all or none for two members without them** | [Chosen](#planning-on-lines) |
 
 **One member can void every set that it is in,** by emptying its account for a block. After a refusal the settler looks in the chain for who moved first, and tries that member's obligations alone for a time that doubles.
+
+## Planning on lines
+
+**The room on a line is one more balance.** A gain takes from it and a loss adds to it, so rations, ranks and trimming needed no new rule. A loss makes room only within its own set, as in the ledger. That also brought back the order of service of
+[the attempt that was undone](#an-attempt-that-was-undone), which had failed by counting a held gain as proceeds.
+
+| Question | Chosen | What lost, by reasoning |
+|---|---|---|
+| Whose word is a line? | That it exists takes f+1 validators, since it lets the settler plan freely. Its cover is one validator's word, and prices are proven | Agreement on the cover: it changes with every block while a venue books. One fixed validator: a liar could list no room for ever, so after a pass that settles nothing the next of f+1 is asked |
+| The cover within a pass | It follows the certified events of what settles. A trade that is booked meanwhile costs a refusal at worst | Reading the lines for each round: a round can be one envelope |
+| Who is the house? | The operator says so with `--trust` | Trusting whoever gives lines: any member can give one to its victim |
+| The worth of a part | Its share, and the bid of one unit of cash for the rounding | The exact worth: it does not grow with the part, so a cut could leave a room short that no other cut mends |
+| All or none | The first net gives each of the others a token, and needs one from each | The ring of tokens of 0.4.1, which had to be built anew from all nets for each round |
+
+Each tie is trimmed by itself before the whole set is. Otherwise a pair that could never settle kept the cash from one that could, in every pass, since the later in rank is cut first.
 
 ## What settles
 
@@ -69,8 +83,8 @@ The rule binds the house too. A member's sales wait for its loss, which is the h
 An honest member's gain also waited for a third member's fail of one share, and two offsetting trades beside a held gain never settled. A defaulter whom the house had frozen was paid all the same.
 
 That is worse than the four bugs, so only [the sharing of work by member](bugs/le35-pairs-use-up-the-work.md) was kept.
-The tester's idea is to **hold a gain only for a net that the gainer itself fails.** A patched build cleared the knots, the cent and the third member's fail. But a member can then feign funds, with an incoming obligation that never pays.
-Any next rule must pass `a_funded_day_of_thin_securities_in_two_currencies_settles_in_full`.
+The tester's idea was to hold a gain only for a net that the gainer itself fails. But a member can then feign funds, with an incoming obligation that never pays. Lines bind one side only, and pass
+`a_funded_day_of_thin_securities_in_two_currencies_settles_in_full`.
 
 ## How fast
 

@@ -20,6 +20,7 @@ from devnet import eventually
 from trading_day import TradingDay
 
 HOUSE = 102
+TRUST = "--trust house"
 
 
 @pytest.fixture
@@ -34,7 +35,10 @@ def desk(tmp_path):
 
 
 class Clearing:
-    """A day on the ledger, where each member and the house have a new account."""
+    """A day on the ledger, where each member and the house have a new account.
+
+    The house gives lines without credit, and has a band of 5% to either side of each price.
+    """
 
     def __init__(self, desk: Desk, day: TradingDay) -> None:
         self.desk, self.day, self.given = desk, day, Counter()
@@ -61,9 +65,27 @@ class Clearing:
 
     def book(self, one_by_one: bool) -> None:
         trades = list(self._each_trade() if one_by_one else self._each_net())
+        self._secure(trades)
         self.date = in_seconds(12 + len(trades) / 8_000)
         books = [t.Book(*terms, t.CASH, cash, self.date) for *terms, cash in trades]
         self.desk.send(books, VENUE)
+
+    def _secure(self, trades: list[tuple]) -> None:
+        """Each member pledges what its trades take of its cover, from an account of its own."""
+        desk, members = self.desk, range(len(self.accounts))
+        bids, asks = ((self.day.price * share).astype(int).tolist() for share in (0.95, 1.05))
+        shares = (f"S{n},{bids[n] / 100:.2f},{asks[n] / 100:.2f},\n" for n in range(1, len(bids)))
+        rows = ["asset,bid,ask,pledge_limit\n", "USD,1,1,100000000000.00\n", *shares]
+        (desk.network.folder / "bands.csv").write_text("".join(rows))
+        desk.run("prices bands.csv --member house --good-for 2h")
+        desk.run(f"line --member house --to {' '.join(map(str, members))} --credit 0")
+        margins = Counter()
+        for seller, buyer, asset, quantity, cash in trades:
+            margins[seller] += max(0, quantity * asks[asset] - cash)
+            margins[buyer] += max(0, cash - quantity * bids[asset])
+        pledges = [t.Pledge(100 + it, HOUSE, t.CASH, margins[self.accounts[it]]) for it in members]
+        desk.fund({(pledge.account, t.CASH): pledge.quantity for pledge in pledges})
+        desk.send(pledges, *members)
 
     def _each_trade(self):
         for seller, buyer, *terms in self.day.rows():
@@ -141,9 +163,9 @@ def test_with_exactly_the_nets_all_settles_once_though_settlers_compete_and_are_
             assert readers.ask(books, sql).split() == ["|".join(map(str, net)) for net in own]
 
     clearing.wait_for_the_date()
-    with desk.settler("rival", validator=1), desk.settler():
+    with desk.settler("rival", 1, TRUST), desk.settler(options=TRUST):
         eventually(lambda: desk.legs_sent() + desk.legs_sent("rival"))
-    with desk.settler("rival", validator=1), desk.settler():
+    with desk.settler("rival", 1, TRUST), desk.settler(options=TRUST):
         eventually(lambda: not desk.client.obligations())
     assert clearing.holdings() == clearing.by_account(day.gains) | (
         {(clearing.house, t.CASH): day.cash.sum() // 1_000} if full_size else {}
@@ -160,7 +182,7 @@ def test_on_a_day_of_scarce_funds_nearly_all_settles_in_few_legs(desk, full_size
     clearing.fund_the_house()
     clearing.book(one_by_one=full_size)
     clearing.wait_for_the_date()
-    with desk.settler():
+    with desk.settler(options=TRUST):
         clearing.wait_until_the_settler_rests()
         clearing.fund(afternoon)
         clearing.wait_until_the_settler_rests()
@@ -180,7 +202,7 @@ def test_the_others_settle_while_the_largest_payer_is_suspended(desk, full_size)
     clearing.book(one_by_one=full_size)
     desk.run(f"govern suspend member-{payer}")
     clearing.wait_for_the_date()
-    with desk.settler():
+    with desk.settler(options=TRUST):
         clearing.wait_until_the_settler_rests()
         print(f"{clearing.share_settled(but_for=payer):.2%} of the others' value")
         eventually(lambda: clearing.share_settled(but_for=payer) >= 0.96)

@@ -129,11 +129,11 @@ def let_blocks_pass(desk, blocks):
         desk.send([t.Transfer(0, 100, t.CASH, 1)], 0)
 
 
-def book_a_disguised_gain_and_loss(desk, *more_buyers):
-    """Six others give the share a price of 100.00. Returns the accounts that gain and lose."""
+def book_a_disguised_gain_and_loss(desk):
+    """Six others buy the share at 100.00. Returns the accounts that gain and lose."""
     gains, loses = desk.empty_accounts(20, 20)
     desk.fund({(gains, SHARE): 1})
-    date, buyers = in_seconds(6), [*range(101, 107), *more_buyers]
+    date, buyers = in_seconds(6), range(101, 107)
     books = [t.Book(HOUSE, buyer, SHARE, 10, t.CASH, 1_000_00, date) for buyer in buyers]
     books += [
         t.Book(gains, HOUSE, SHARE, 1, t.CASH, 40_000_00, date),
@@ -143,32 +143,26 @@ def book_a_disguised_gain_and_loss(desk, *more_buyers):
     return gains, loses
 
 
-def test_a_restarted_settler_knows_the_price_though_the_fair_nets_have_settled(desk):
-    # Only a settler that knows the price lets one of these buy without the other.
-    buyers = desk.empty_accounts(21, 21)
-    gains, loses = book_a_disguised_gain_and_loss(desk, *buyers)
-    with desk.settler():
-        eventually(lambda: len(desk.owed()) == 4)
-    with desk.settler():
-        let_the_settler_pass(desk)
-        desk.fund({(buyers[0], t.CASH): 1_000_00})
-        eventually(lambda: len(desk.owed(21)) == 1)
-        assert cash_of(desk, gains) == 0
-        desk.fund({(loses, t.CASH): 80_000_00})
-        eventually(lambda: not desk.owed(20))
-
-
-def test_a_price_that_is_pruned_is_not_guessed(desk):
+def test_a_settler_without_any_history_pays_no_disguised_gain_before_its_loss(desk):
     gains, loses = book_a_disguised_gain_and_loss(desk)
     with desk.settler():
         eventually(lambda: len(desk.owed()) == 2)
     restart_each(desk, history=TIGHT)
     prune_all_so_far(desk, range(4))
-    with settler_with_notes(desk, desk.key(VENUE)) as notes:
-        eventually(lambda: "prices are unknown" in notes() or cash_of(desk, gains))
+    with desk.settler():
         let_the_settler_pass(desk)
         assert cash_of(desk, gains) == 0
         desk.fund({(loses, t.CASH): 80_000_00})
+        eventually(lambda: not desk.owed())
+
+
+def test_a_settler_says_which_members_have_too_many_nets_to_settle_without_lines(desk):
+    date = in_seconds(6)
+    desk.send([t.Book(HOUSE, 120, asset, 1, t.CASH, 1, date) for asset in range(1, 952)], VENUE)
+    with settler_with_notes(desk, desk.key(VENUE)) as notes:
+        eventually(lambda: "members 9 and 20 have over 950 nets due" in notes())
+    assert len(desk.owed()) == 951
+    with desk.settler(options="--trust 9 --trust member-20"):
         eventually(lambda: not desk.owed())
 
 
@@ -301,28 +295,13 @@ def test_a_settler_that_was_paused_pays_no_gain_by_the_blocks_of_before(desk):
         assert cash_of(desk, gains) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="LE30")
 def test_a_loss_at_a_wrong_price_holds_a_gain_back_in_a_thin_market_too(desk):
     (gains, loses), date = desk.empty_accounts(20, 20), in_seconds(6)
     loss = t.Book(HOUSE, loses, SHARE, 1, t.CASH, 80_000_00, date)
     desk.send([*bare(HOUSE, gains, 1_000_00, date), loss], VENUE)
     with desk.settler():
         let_the_settler_pass(desk)
-    if cash_of(desk, gains):
-        raise KnownIssue
-
-
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="U9")
-def test_a_gain_is_not_planned_before_a_loss_falls_due(desk):
-    (gains, loses), date = desk.empty_accounts(20, 20), in_seconds(6)
-    later = date + 2_000 * PATIENCE
-    desk.send(bare(HOUSE, gains, 1_000_00, date) + bare(loses, HOUSE, 2_000_00, later), VENUE)
-    eventually(lambda: desk.owed(due=True))
-    with desk.settler():
-        for _ in range(2):
-            settle_a_trade(desk)
-    if cash_of(desk, gains):
-        raise KnownIssue
+    assert cash_of(desk, gains) == 0
 
 
 def test_no_command_gives_up_a_nets_honest_trades_unless_it_is_told_to(desk):

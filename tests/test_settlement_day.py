@@ -18,7 +18,10 @@ STEPS = re.compile(r"^```(sh|text)\n(.*?)^```$|<http://127.0.0.1:8640(/\S+)>", r
 def test_a_newcomer_gets_through_the_day(tmp_path, page):
     (tmp_path / "target").mkdir()
     (tmp_path / "target/release").symlink_to(BINARIES)
-    with Devnet(tmp_path / "devnet") as network, contextlib.closing(readers.Postgres()) as postgres:
+    with (
+        Devnet(tmp_path / "devnet", "--house") as network,
+        contextlib.closing(readers.Postgres()) as postgres,
+    ):
         variables = os.environ | {"DB": postgres.create(), "XDG_STATE_HOME": str(tmp_path)}
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
         command = ["timeout", "300", "bash", "-eu"]

@@ -461,17 +461,17 @@ The letters of these ids name the part that was being tested.
 | [LE12](le12-loss-of-an-incomplete-date.md) | a due loss held nothing back until all of its date had fallen due | fixed |
 | [LE13](le13-replaced-key-where-reads-are-closed.md) | where reads are closed, a settler whose first key was replaced settled for nobody | fixed |
 | [LE14](le14-one-ring-voids-another.md) | a ring that the ledger refused voided another again and again | fixed |
-| [LE15](le15-over-950-tied-nets.md) | a loss without parts never settles beside over 950 gains | open |
+| [LE15](le15-over-950-tied-nets.md) | a loss without parts never settles beside over 950 gains | fixed |
 | [LE16](le16-ring-with-a-tied-net.md) | a ring with a tied net did not settle beside many fails | fixed |
 | [LE17](le17-proceeds-go-to-a-later-trade.md) | a sale's proceeds went to a later, smaller purchase | fixed |
 | [LE18](le18-anothers-fail-costs-a-rank.md) | another's fail cost a trade its rank | fixed |
 | [LE19](le19-proceeds-beside-a-fail.md) | beside an older fail, a sale's proceeds went to a later purchase again | fixed |
-| [LE20](le20-many-sales-use-up-the-wakings.md) | many sales use up the settler's wakings | open |
-| [LE21](le21-proceeds-in-another-envelope.md) | proceeds in another envelope go to a later trade | open |
-| [LE30](le30-loss-without-a-price.md) | a member collected a gain, and failed a loss that had no price | open |
-| [LE31](le31-loss-in-another-currency.md) | a member collected a gain, and failed a loss in another currency | open |
-| [LE32](le32-gain-that-looks-like-a-trade.md) | without a price, a gain can pass for an ordinary trade | open |
-| [LE33](le33-falsified-price.md) | half of a security's counterparties can make a loss look fair | open |
+| [LE20](le20-many-sales-use-up-the-wakings.md) | many sales use up the settler's wakings | fixed |
+| [LE21](le21-proceeds-in-another-envelope.md) | proceeds in another envelope go to a later trade | fixed |
+| [LE30](le30-loss-without-a-price.md) | a member collected a gain, and failed a loss that had no price | fixed |
+| [LE31](le31-loss-in-another-currency.md) | a member collected a gain, and failed a loss in another currency | fixed |
+| [LE32](le32-gain-that-looks-like-a-trade.md) | without a price, a gain can pass for an ordinary trade | fixed |
+| [LE33](le33-falsified-price.md) | half of a security's counterparties can make a loss look fair | fixed |
 | [LE34](le34-a-command-stopped-honest-trades.md) | `waive --stop` gave up a net's honest trades without asking | fixed |
 | [LE35](le35-pairs-use-up-the-work.md) | a few members together could use up the settler's daily work | fixed |
 | [LI1](li1-one-liar-forks.md) | One liar of four forked the chain | fixed |
@@ -592,7 +592,8 @@ The letters of these ids name the part that was being tested.
 | [U6](u6-again-sent-a-message-beside-its-correction.md) | `--again` sent a rejected message beside its correction | fixed |
 | [U7](u7-a-copied-file-pays-again.md) | A copied or renamed bulk file pays again | fixed |
 | [U8](u8-expiry-after-pruning.md) | once f+1 validators have pruned an envelope's time, its expiry cannot be proven | open |
-| [U9](u9-gains-that-no-settler-sees.md) | a member can collect a gain, and fail a loss that falls due later | open |
+| [U9](u9-gains-that-no-settler-sees.md) | a member can collect a gain, and fail a loss that falls due later | fixed |
+| [W4](w4-a-page-counted-as-a-total.md) | `obligations --due` printed 0 while 500 were failing | fixed |
 | [U10](u10-a-stop-waives-honest-trades.md) | a program's stop of a thief's booking also waives the net's honest trades | fixed |
 | [U13](u13-refused-and-ordered.md) | After a restart, or once it has its vote back, a validator can order an envelope that it has refused | fixed |
 | [U14](u14-f-falls-in-silence.md) | Two removals in a row lower f without `--allow-lower-f` | fixed |

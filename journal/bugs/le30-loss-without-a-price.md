@@ -1,6 +1,6 @@
 # LE30: a member collected a gain, and failed a loss that had no price
 
-State: open
+State: fixed
 
 **Found by** the design of the settler, as a part of [U9](u9-gains-that-no-settler-sees.md).
 
@@ -30,6 +30,8 @@ That day has prices, so the planner also ran 60 passes over two thin ones of 100
 
 A house with little cash can lock more than that: [with the large day's prices taken away](le33-falsified-price.md), 0.23% of a funded day stayed due.
 
-**Why it is open.** Those days misled us. On a tester's, [the rule left up to all of a funded day due](../settler.md#an-attempt-that-was-undone), and let a member put off its own loss for a cent. That page also has the next rule to try.
+**Why it was undone.** Those days misled us. On a tester's, [the rule left up to all of a funded day due](../settler.md#an-attempt-that-was-undone), and let a member put off its own loss for a cent.
 
-**Tests,** expected to fail: `test_a_loss_at_a_wrong_price_holds_a_gain_back_in_a_thin_market_too`, and two in `crates/settler/src/tests/doubts.rs`.
+**Fix.** [A line](../../docs/clearing.md#lines-and-cover) values every asset at the creditor's prices. Without a line, the settler settles all of two members' due nets or none.
+
+**Tests.** `test_no_loss_is_so_well_disguised_that_the_gain_is_paid` in `tests/test_house.py`, and `test_a_loss_at_a_wrong_price_holds_a_gain_back_in_a_thin_market_too` without a line.

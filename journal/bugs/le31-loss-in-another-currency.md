@@ -1,6 +1,6 @@
 # LE31: a member collected a gain, and failed a loss in another currency
 
-State: open
+State: fixed
 
 **Found by** the design of the settler, as a part of [U9](u9-gains-that-no-settler-sees.md).
 
@@ -11,6 +11,8 @@ State: open
 **Attempt, undone.** By [LE30's rule](le30-loss-without-a-price.md), a member with a debt in one currency got a gain in another, or a sale without a price, only in a set that ended its losses in the first.
 Paying both in proportion would also be safe at every rate. But the rule binds both members, so the parts would have to match to the unit.
 
-**Why it is open.** Ordinary funded days in two currencies then left 35% to 65% of their value due. [The numbers, and the next rule to try](../settler.md#an-attempt-that-was-undone).
+**Why it was undone.** Ordinary funded days in two currencies then left 35% to 65% of their value due. [The numbers](../settler.md#an-attempt-that-was-undone).
 
-**Tests,** expected to fail: `a_gain_waits_for_a_debt_in_another_currency` and `a_settler_that_has_yet_to_read_the_prices_pays_no_gain_in_another_currency` in `crates/settler`.
+**Fix.** [A line](../../docs/clearing.md#lines-and-cover) has one cover for all currencies. Without a line, the settler settles all of two members' due nets or none.
+
+**Tests.** `test_no_loss_is_so_well_disguised_that_the_gain_is_paid` in `tests/test_house.py`, and `a_gain_waits_for_a_debt_in_another_currency` in `crates/settler`.
