@@ -630,6 +630,7 @@ The letters of these ids name the part that was being tested.
 | [CL80](cl80-present-height-of-an-ended-committee.md) | The present height counted a quorum of a committee whose epoch had ended | fixed |
 | [LI30](li30-shard-of-any-length.md) | A record of 14 bytes made its receiver allocate 256 KiB | fixed |
 | [LI31](li31-manifest-grows-when-decoded.md) | A false manifest took twelve times its bytes once it was decoded | fixed |
+| [LI32](li32-patience-reset-by-an-offer.md) | A liar that offered now and then kept a slow download of a snapshot from ever ending | fixed |
 | [LI24](li24-dripped-recent-results.md) | A liar that alone holds recent results can keep the filling of gaps to itself | **open** |
 | [LI25](li25-sole-holder-with-many-holes.md) | History with over 16 holes, which only one peer holds, is filled in by the hour | **open** |
 | [RE26](re26-lead-that-is-cut-off-after-a-power-cut.md) | After a power cut, a call whose lead is cut off can take just over 5 s | fixed |

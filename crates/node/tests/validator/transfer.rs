@@ -1,6 +1,9 @@
 //! Taking a snapshot from peers: from one that lies, and in the moment after it has come.
 
-use std::{sync::mpsc, time::Duration};
+use std::{
+    sync::mpsc,
+    time::{Duration, Instant},
+};
 
 use tallyrun_net::{BlackHoles, Receiver, Sender};
 use tallyrun_node::{
@@ -164,9 +167,15 @@ struct Source {
 
 impl Source {
     fn replace_validator_0(network: &mut Network) -> Self {
-        network.stop(0);
-        let (config, genesis) = (network.config(0).clone(), &network.layout.genesis);
-        let file = SnapshotFile::open(&snapshots(&config.data).pop().unwrap().1).unwrap();
+        Self::replace(network, 0)
+    }
+
+    /// The same with another validator's key and port.
+    fn replace(network: &mut Network, validator: u16) -> Self {
+        network.stop(validator.into());
+        let file =
+            SnapshotFile::open(&snapshots(&network.config(0).data).pop().unwrap().1).unwrap();
+        let (config, genesis) = (network.config(validator.into()).clone(), &network.layout.genesis);
         let offer = file.seal().unwrap().clone();
         let keys = genesis.validators.iter().map(|validator| validator.identity_key);
         let links = tallyrun_net::Config {
@@ -177,7 +186,7 @@ impl Source {
             delays: Default::default(),
             tuning: Default::default(),
         };
-        let key = development::validator_keys(ValidatorId(0)).identity;
+        let key = development::validator_keys(ValidatorId(validator)).identity;
         let port = tallyrun_net::Network::bind(config.peers.listen).unwrap();
         let (sender, receiver) = port.start(links, &key).unwrap();
         Self { sender, receiver, offer, file }
@@ -187,6 +196,11 @@ impl Source {
     /// Returns how many pieces it asked for.
     async fn serve(&mut self, offer: Seal, alter: fn(Piece) -> Option<Piece>) -> usize {
         self.reply(Reply::Offer(offer.into()));
+        self.answer(alter).await
+    }
+
+    /// The same without an offer.
+    async fn answer(&mut self, alter: fn(Piece) -> Option<Piece>) -> usize {
         let (mut frames, mut asked) = (Vec::new(), 0);
         loop {
             self.receiver.recv(&mut frames).await;
@@ -291,6 +305,32 @@ async fn the_patience_that_a_lone_liar_has_earned_ends_when_the_others_are_back(
     [1, 2].into_iter().for_each(|peer| network.start(peer, Hooks::default()));
     let fetched = snapshot_above(&mut network, 3, height);
     timeout(Duration::from_secs(45), fetched).await.expect("the victim waits for the liar");
+}
+
+#[tokio::test]
+async fn a_liar_that_offers_now_and_then_takes_no_patience_from_a_lone_slow_source() {
+    let (mut network, mut source, _) = with_one_source().await;
+    let mut liar = Source::replace(&mut network, 1);
+    network.stop(2);
+    let _held = wipe_the_victim(&mut network);
+    let offer = source.offer.clone();
+    // After this the victim bears a silence of 15 s, where it bore 7.5.
+    while source.serve(offer.clone(), dying).await < 2 {}
+    // Both offer in the next round. False chunks end a download at once, and so earn no patience.
+    liar.reply(Reply::Offer(offer.clone().into()));
+    let offer_again = async { while source.serve(offer.clone(), flipped).await < 2 {} };
+    let lie = async {
+        loop {
+            liar.answer(flipped).await;
+        }
+    };
+    tokio::select! {
+        () = offer_again => {}
+        () = lie => {}
+    }
+    let began = Instant::now();
+    while source.serve(offer.clone(), dying).await < 2 {}
+    assert!(began.elapsed() >= Duration::from_secs(15), "it gave up after {:?}", began.elapsed());
 }
 
 #[tokio::test]

@@ -20,6 +20,7 @@ use tallyrun_store::Disk;
 
 use super::{
     download::{Download, MAX_WINDOW},
+    patience::{FIRST_PATIENCE, Patience},
     search::Search,
 };
 use crate::{
@@ -54,7 +55,6 @@ const GRACE: f64 = 1.0 / 6.0;
 /// A source is dropped after a silence of this share of the patience. An honest one, whose budget flooders
 /// share, can take many seconds over a piece.
 const SILENCE: f64 = 1.0 / 8.0;
-const FIRST_PATIENCE: Duration = Duration::from_secs(60);
 /// Fetching an empty block from peers takes about as long as replaying this much work.
 const BLOCK_WORK: u64 = 32 << 10;
 
@@ -85,11 +85,7 @@ struct Transfer<'a> {
     replies: Replies,
     /// Those who took part in a failure. They get another chance when nobody else offers anything.
     distrusted: BTreeSet<ValidatorId>,
-    /// It doubles whenever a download runs out of time, since our own link may be slow, or all sources
-    /// busy. A false chunk ends one at once, so liars could otherwise earn hours in seconds.
-    patience: Duration,
-    /// Whether the last download was [isolated](Choice::is_isolated).
-    was_isolated: bool,
+    patience: Patience,
     /// In how many rounds, since execution last moved, a peer has offered a genuine snapshot that would help.
     rounds_waited: u32,
     /// How many rounds in a row have brought no offer.
@@ -115,8 +111,7 @@ pub(crate) fn run(shared: &Handles, disk: &Disk, replies: Replies) {
         disk,
         replies,
         distrusted: BTreeSet::new(),
-        patience: FIRST_PATIENCE,
-        was_isolated: false,
+        patience: Patience::default(),
         rounds_waited: 0,
         quiet_rounds: 0,
     };
@@ -223,25 +218,23 @@ impl Transfer<'_> {
         let (started, checkpoint) = (Instant::now(), *choice.seal.checkpoint());
         let (height, sources) = (checkpoint.height, choice.sources.len());
         tracing::info!(height = height.0, sources, "fetching a snapshot from peers");
-        // What liars have made of the patience while nobody else was heard must not outlast that.
-        if std::mem::replace(&mut self.was_isolated, choice.is_isolated) && !choice.is_isolated {
-            self.patience = FIRST_PATIENCE;
-        }
         let mut draft = Draft::new(path, self.shared.genesis.network(), checkpoint)?;
         if !self.download(&choice, &mut draft)? {
             if self.has_executed(&checkpoint) {
                 tracing::info!(height = height.0, "replaying reached the snapshot first");
-                self.patience = FIRST_PATIENCE;
+                self.patience = Patience::default();
             } else {
                 tracing::warn!(height = height.0, "the snapshot did not come; trying other peers");
                 self.distrusted.extend(choice.sources);
-                if started.elapsed() >= self.patience.mul_f64(SILENCE) {
-                    self.patience = self.patience.saturating_mul(2).min(FIRST_PATIENCE * 1024);
+                // A false chunk ends a download at once, so liars could otherwise earn hours in seconds.
+                if started.elapsed() >= self.patience.get(choice.is_isolated).mul_f64(SILENCE) {
+                    self.patience.double(choice.is_isolated);
                 }
             }
             return Ok(());
         }
-        (self.distrusted, self.patience) = (BTreeSet::new(), FIRST_PATIENCE);
+        self.distrusted.clear();
+        self.patience = Patience::default();
 
         self.report(Some(Search::Saving { height }));
         draft.finish(None)?;
@@ -341,7 +334,8 @@ impl Transfer<'_> {
     fn download(&self, choice: &Choice, draft: &mut Draft) -> anyhow::Result<bool> {
         let (started, checkpoint) = (Instant::now(), *choice.seal.checkpoint());
         let Choice { sources, others, .. } = choice;
-        let (mut patience, mut others) = (self.patience, others.iter().copied());
+        let granted = self.patience.get(choice.is_isolated);
+        let (mut patience, mut others) = (granted, others.iter().copied());
         let max_silence = patience.mul_f64(SILENCE);
         let mut download =
             Download::new(&self.shared.genesis, checkpoint, sources, max_silence, started);
@@ -368,7 +362,7 @@ impl Transfer<'_> {
                 let committee = self.shared.epochs.lock().latest().clone();
                 let enough = committee.max_faulty() + 1;
                 if !has_an_honest_one(&committee, download.holders()) {
-                    if enough <= MAX_SOURCES || patience > self.patience {
+                    if enough <= MAX_SOURCES || patience > granted {
                         return Ok(false);
                     }
                     download.widen(2 * enough, &mut others, Instant::now());
