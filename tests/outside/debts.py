@@ -2,7 +2,9 @@
 which the document shares with the product does not pass."""
 import collections, copy
 
-import gains
+import gains, invariant
+from guards import groups_of
+from obligations import WAIVED
 from wire import *
 
 ORDERLY = [410, 411, 412]  # accounts whose trades are left to the settlers
@@ -22,11 +24,18 @@ def ends_in(notice):
     return [it.get("instruction") or end_id(it["obligation"]["id"], notice[0]) for it in events_of(notice) if "instruction" in it or is_end(it)]
 
 
+def is_marked_by_both(rows, at):
+    """Whether the linked group of this waiver sets the marks of two members."""
+    start, end = next((start, end) for start, end in groups_of(rows) if start <= at < end)
+    return bool(rows[at][3]) and len({row[1] for row in rows[start:end] if row[0] % LINKED == WAIVE and row[2] == rows[at][2] and row[3]}) > 1
+
+
 class Debt:
-    def __init__(s, settle_at):
+    def __init__(s, settle_at, is_net):
         s.settle_at = settle_at
         s.owed = collections.Counter()  # what each account is still to gain, of each asset
-        s.consents = set()
+        s.is_net = is_net
+        s.marks = {}  # by member
         s.withheld = set()
         s.due = None  # the block in which it fell due
         s.ended = False
@@ -42,11 +51,14 @@ class Audit:
         s.seen = seen
         s.debts = {}
         s.gains = gains.Gains(seen)
+        s.cover = invariant.Invariant(s.debts, flag, seen)
 
     def run(s, blocks, stops, deadlines, too_slow):
         for block in blocks:
             s.block = block
+            s.cover.begin(block)
             s.add_up()
+            s.cover.end()
             for deadline in [it for it in deadlines if it["top"] == block["h"]]:
                 for id in s.left_behind():
                     too_slow("the settlers left a funded trade for over 5 s", deadline, deadline["t"] - 6, deadline["t"], id=id)
@@ -55,32 +67,39 @@ class Audit:
 
     def counts(s, id):
         """The house's nets are alike in every run, so they cannot show that the members' trades got anywhere."""
-        return id not in s.debts or min(s.debts[id].owed)[0] not in gains.ACCOUNTS
+        return id not in s.debts or min(s.debts[id].owed)[0] not in gains.ACCOUNTS + invariant.ACCOUNTS
 
     def left_behind(s):
-        return [id for id, it in s.debts.items() if min(it.owed)[0] in ORDERLY and not it.ended and it.due and it.due["time"] + PATIENCE_MS < s.block["time"]]
+        return [id for id, it in s.debts.items() if max(it.owed)[0] in ORDERLY + invariant.HONEST and not it.ended and it.due and it.due["time"] + PATIENCE_MS < s.block["time"]]
 
     def object(s, rule, id, **more):
         s.flag("P11 " + rule, {}, h=s.block["h"], id=id, **more)
 
     def owe(s, id, seller, buyer, asset, quantity, currency, cash, settle_at):
-        debt = s.debts.setdefault(id, Debt(settle_at))
+        debt = s.debts.setdefault(id, Debt(settle_at, id == net_id(seller, buyer, asset, currency, settle_at)))
         if debt.due or debt.ended:
             s.object("a trade joined an obligation that was due or had ended", id)
         for account, sign in (seller, 1), (buyer, -1):
             debt.owed[account, asset] -= sign * quantity
             debt.owed[account, currency] += sign * cash
+        s.cover.trade(id)
 
     def add_up(s):
         legs = collections.Counter()  # how often each obligation was named by a settlement that succeeded
         marks = collections.deque()
+        s.sure = set()  # the waivers that could not have left their obligations standing, by index
         for id, first, outcomes, _ in s.block["results"]:
             e = s.sent.get(id, {})
             for index, ((kind, *row), outcome) in enumerate(zip(e.get("rows", ()), outcomes), first):
+                if outcome == CODE["settled"] and e["role"] not in ("govern", "sabotage"):
+                    s.cover.transaction(kind % LINKED, row, e["parties"])
                 if kind % LINKED == BOOK and outcome == CODE["matched"]:
                     s.owe(net_id(*row[:3], row[4], row[6]), *row)
                 if kind % LINKED == WAIVE and outcome in (CODE["pending"], CODE["settled"]) and row[0] in e["parties"] and row[1] in s.debts:
-                    marks.append((index, *row[:3]))
+                    is_joint = is_marked_by_both(e["rows"], index - first)
+                    marks.append((index, *row[:2], WAIVED if is_joint and s.debts[row[1]].due else row[2]))
+                    if is_joint or row[2] == WAIVED and row[5]:
+                        s.sure.add(index)
                 if kind % LINKED == WITHHOLD and outcome == CODE["settled"] and row[1] in s.debts:
                     s.debts[row[1]].withheld.add(row[0]) if row[2] else s.debts[row[1]].withheld.discard(row[0])
                 if kind % LINKED == SETTLE and outcome == CODE["settled"]:
@@ -112,7 +131,7 @@ class Audit:
     def take_marks(s, marks, last_index):
         while marks and marks[0][0] <= last_index:
             _, member, id, mark = marks.popleft()
-            s.debts[id].consents.add(member) if mark else s.debts[id].consents.discard(member)
+            s.debts[id].marks[member] = mark
 
     def change(s, id, members, events):
         debt = s.debts.get(id)
@@ -126,9 +145,11 @@ class Audit:
             s.seen["nets of several trades"] += events[0]["obligation"]["trades"] > 1 and s.counts(id)
         if change == "settled":
             s.move(id, debt, [posting for it in events for posting in it["postings"]], is_end(events[0]))
-        if change == "waived" and debt.consents != debt.members() or change == "lapsed" and (not debt.due or s.block["time"] < debt.due["time"] + 90 * DAY):
+        giving_up = {member for member, mark in debt.marks.items() if mark == WAIVED or mark and not debt.is_net}
+        if change == "waived" and giving_up != debt.members() and not debt.marks.get(s.cover.survivor(debt.members())) or change == "lapsed" and (not debt.due or s.block["time"] < debt.due["time"] + 90 * DAY):
             s.object("an obligation ended without both members", id)
         debt.ended = is_end(events[0])
+        s.cover.change(id, change, events[0]["index"] in s.sure)
 
     def move(s, id, debt, postings, ends):
         moved = collections.Counter()
@@ -150,6 +171,7 @@ class Audit:
             s.object("an obligation ended without both members", id)
         s.seen["parts"] += not ends and s.counts(id)
         s.seen["orderly trades settled"] += min(debt.owed)[0] in ORDERLY
+        s.seen["honest nets settled"] += max(debt.owed)[0] in invariant.HONEST
 
 
 # ---- Faults to plant in a record ----
@@ -175,7 +197,7 @@ def drop_cash(events, event): event["postings"] = [it for it in event["postings"
 def mint(events, event): event["postings"][0][3] += 1
 def settle_at_once(events, event): event["change"] = "settled"
 def end_alone(events, event): event["change"] = "waived"
-def is_orderly(event): return event["obligation"]["accounts"][0] in ORDERLY
+def hiding(accounts): return lambda record: rewrite(record, "settled", lambda event: event["obligation"]["accounts"][1] in accounts and is_end(event), list.remove)
 def is_a_bare_loss(event): return (it := event["obligation"])["accounts"] == [gains.HOUSE, gains.MEMBERS[0] + 100] and not it["quantity"]
 
 
@@ -188,5 +210,5 @@ PLANTS = [
     ("P11 an obligation ended without", lambda record: rewrite(record, "marked", lambda it: not all(it["obligation"]["marks"]), end_alone)),
     ("P11 a leg settled", settlement(list.remove)),
     ("P11 a gain was paid", lambda record: rewrite(record, "settled", is_a_bare_loss, list.remove)),
-    ("the settlers left", lambda record: rewrite(record, "settled", is_orderly, list.remove)),
+    ("the settlers left", hiding(ORDERLY)),
 ]

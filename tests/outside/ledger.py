@@ -1,15 +1,19 @@
 """The serial ledger, from docs/ledger.md alone."""
 import collections
 
+from cover import Cover
 from guards import Guards, groups_of
 from obligations import Obligations
 from wire import *
 
 WORK = {0: 16, 1: 16, 2: 16, INSTRUCT: 40, CANCEL: 48, OPEN: 32, FREEZE: 32, UNFREEZE: 32, GRANT: 32, REVOKE: 32, ROTATE: 224, RECOVERY: 224, PROPOSE: 1024}  # as a quota counts it
 WORK |= {BOOK: 64, SETTLE: 256, WAIVE: 256, APPOINT: 32, DATED: 56, TURN: 128, ONCE: 128, WITHHOLD: 256, CONSENT: 32}
+WORK |= {LINE: 256, REQUIRE: 256, POSTER: 256, PLEDGE: 512, RELEASE: 512}
 
 def work_of(row, signers):
     kind = row[0] % LINKED
+    if kind == PRICES: return 32_768 + 128 * (len(row[4]) + len(row[5]))
+    if kind == LINE and row[3] is not None and not row[4]: return 32_768
     return (WORK[kind] + (kind in (1, BOOK, SETTLE)) * ((signers - 1) // 2)) * (len(row[1]) if kind == SETTLE else 1)
 
 def as_event(instruction, end):
@@ -24,6 +28,7 @@ class Ledger:
         s.rotated = collections.Counter()
         s.obligations = Obligations(s)
         s.guards = Guards(s)
+        s.cover = Cover(s)
         s.protocol = 3  # every network of the check begins with it
         s.owned = collections.Counter(a % 100 for a in range(accounts)); s.holdings = s.owned + collections.Counter({member: 999 for member in range(16)})
     def put(s, table, key, value): s.log.append((table, key, table.get(key))); table.pop(key, None) if value is None else table.__setitem__(key, value)
@@ -39,11 +44,15 @@ class Ledger:
         """Its `until`, its two limits and their two counts, if it is in force."""
         it = s.state.get((member, "mandate", venue), venue == VENUES[0] and (None, None, None, 0, 0))
         return it if it and (it[0] is None or s.time <= it[0]) else None
-    def charge(s, member, venue, as_cash, amount):
-        """Whether the mandate's limit allows it."""
+    def charge(s, member, venue, as_cash, amount, date=None):
+        """Whether the mandate's limit allows it, for today and for the day on which it falls due."""
         it, at = list(s.mandate(member, venue)), 1 if as_cash else 2
         if it[at] is None: return True
         it[at + 2] += amount; s.put(s.state, (member, "mandate", venue), tuple(it))
+        key = member, "due", venue, (date or s.time) // DAY
+        if key[3] > s.time // DAY or key in s.state:
+            due = [*s.state.get(key, (0, 0))]; due[at - 1] += amount; s.put(s.state, key, tuple(due))
+            if due[at - 1] > it[at]: return False
         return it[at + 2] <= it[at]
     def move(s, a, b, asset, amount): s.credit(a, asset, -amount); s.credit(b, asset, amount)
     def credit(s, account, asset, change):
@@ -79,15 +88,16 @@ class Ledger:
             s.work = collections.Counter({party: max(0, it - days * s.quota(party, "work_per_day")) for party, it in s.work.items()})
             s.state.update({(member, "mandate", venue): (*it[:3], 0, 0) for member in range(100) for venue in VENUES if (it := s.mandate(member, venue))})
         s.h, s.time, s.endings, s.before, s.senders, s.decided, s.waiting = h, time, [], {}, {}, {}, {}
-        s.remove_overdue(16_384); s.guards.forget(16_384); s.instructions = s.counted(); s.guards.begin()
+        s.remove_overdue(16_384); s.guards.forget(16_384); s.instructions = s.counted(); s.guards.begin(); s.cover.begin(); s.openers = []
     def finish(s):
         """Brings the counts up to date, and gives the block's notices."""
         s.remove_overdue(2 * len(s.waiting)); s.guards.finish(); found = []
-        events = s.obligations.finish()
+        events = s.obligations.finish(); s.cover.finish()
         for (a, asset), before in s.before.items():
             if asset and not before and s.free(a, asset): s.holdings[s.senders.get((a, asset), a % 100)] += 1
             if asset and before and not s.free(a, asset): s.holdings[a % 100] = max(0, s.holdings[a % 100] - 1)
         s.quotas |= s.decided
+        for payer in s.openers: s.work[payer] = max(s.work[payer], min(s.work[payer] + 512, s.quota(payer, "work_per_day")))
         for member in sorted({it[0][0] for it in s.endings} | set(events)):
             own = [it for it in s.endings if it[0][0] == member and not is_dated(it[0])]
             for at in range(0, len(own), 128): found.append([member, s.numbers[member], own[at:at + 128]]); s.numbers[member] += 1
@@ -131,6 +141,7 @@ class Ledger:
         return "instructions_quota" if full and outcome == "settled" else outcome
     def decide(s, wire):
         decision, party = wire.int(), wire.int()
+        if decision == CLOSE_OUT: return s.cover.close_out(party, wire.int())
         if decision == 1: s.put(s.decided, party, {name: wire.int() for name in QUOTAS}); s.put(s.work, party, min(s.work[party], s.decided[party]["work_per_day"]))
         else: s.put(s.state, (party, "suspended"), decision == 2)
     def upkeep(s, kind, rest, signers, index):
@@ -166,6 +177,7 @@ class Ledger:
         if kind == INSTRUCT: return s.instruct(tuple(rest), signers, index)
         if kind == PROPOSE: return s.decide(Wire(bytes.fromhex(rest[0]), None)) or "settled" if "governor" in signers else "unauthorized"
         if kind in (TURN, ONCE): return "settled"
+        if kind >= LINE: return s.cover.apply(kind, rest, signers)
         if kind == CONSENT: return s.upkeep(kind, rest, signers, index)
         if kind >= BOOK: return s.obligations.apply(kind, rest, signers, index)
         if kind > INSTRUCT: return s.upkeep(kind, rest, signers, index)
@@ -191,6 +203,7 @@ class Ledger:
             size, has_id = end - at, rows[at][0] == ONCE + LINKED; s.log, marks, group = [], (len(s.endings), len(s.swept)), []
             if has_id and (refusal := s.guards.once(rows[at:end], signers)): outcomes += [refusal] * size; continue
             for k, row in enumerate(rows[at:at + size]):
+                s.payer, s.neighbours = signers[0], (rows[at:at + k], rows[at + k + 1:end])  # the rows of its group before and after it
                 group.append(s.apply(row[0] % LINKED, row[1:], signers, first + at + k))
                 if group[-1] not in ("settled", "pending", "matched"):
                     for table, key, value in reversed(s.log): table.pop(key, None) if value is None else table.__setitem__(key, value)

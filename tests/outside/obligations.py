@@ -10,6 +10,10 @@ def size_of(obligation):
     return abs(obligation["quantity"]) or abs(obligation["cash"])
 
 
+def is_open_net(obligation):
+    return obligation["trade"] is None and obligation["due_since"] is None
+
+
 def amounts_of(obligation, part):
     """The quantity and the cash that this part moves, or nothing if it is a bad one."""
     quantity, cash, size = obligation["quantity"], obligation["cash"], size_of(obligation)
@@ -91,7 +95,7 @@ class Obligations:
         sign = 1 if seller < buyer else -1
         accounts = [seller, buyer][::sign]
         trade = dict(terms, id=id, accounts=accounts, members=[it % 100 for it in accounts], marks=[NONE, NONE], withheld=list(withheld)[::sign], quantity=sign * quantity, cash=sign * cash, trades=1, due_since=None)
-        hidden = dict(place=[max(terms["settle_at"], s.ledger.time), s.ledger.h, index], sponsors=sponsors, references=references[::sign])
+        hidden = dict(place=[max(terms["settle_at"], s.ledger.time), s.ledger.h, index], sponsors=sponsors, references=references[::sign], payer=s.ledger.payer)
         s.ledger.put(s.changes, index, (s.record_trade, trade, hidden))
 
     def book(s, row, signers, index):
@@ -111,9 +115,10 @@ class Obligations:
         for member, sponsor, given, amount in zip(members, sponsors, (asset, currency), (quantity, cash)):
             if sponsor == member or ledger.mandate(member, sponsor)[1:3] == (None, None): continue
             appointed = s.appointment(member, sponsor)[2]
-            if appointed not in (asset, currency) or not ledger.charge(member, sponsor, given in (0, appointed), amount): return "mandate_exceeded"
+            if appointed not in (asset, currency) or not ledger.charge(member, sponsor, given in (0, appointed), amount, settle_at): return "mandate_exceeded"
         if id not in s.live and s.lacks_room(seller, buyer, asset, currency, cash): return "holdings_quota"
         if id not in s.live and any(map(ledger.full, sponsors)): return "instructions_quota"
+        if refusal := ledger.cover.take_for_trade(*members, asset, quantity, currency, cash): return refusal
         s.add(index, id, seller, buyer, quantity, cash, sponsors, ["", ""], asset=asset, currency=currency, settle_at=settle_at, whole=0, trade=None)
         return "matched"
 
@@ -161,6 +166,7 @@ class Obligations:
         if ledger.frozen(seller.account, buyer.account) or s.stopped(id): return "frozen"
         if id not in s.live and s.lacks_room(seller.account, buyer.account, first.asset, first.currency, first.cash): return "holdings_quota"
         if ledger.full(second.member): return "instructions_quota"
+        if refusal := ledger.cover.take_for_trade(seller.member, buyer.member, first.asset, first.quantity, first.currency, first.cash): return refusal
         ledger.end(theirs, 0, index, second.account, netted)
         ledger.endings.append([list(second), [0, index, first.account, netted]])
         ledger.put(ledger.kept, mine, (tuple(second), (ledger.h, index), False))
@@ -181,8 +187,16 @@ class Obligations:
         if ledger.suspended(*it["members"]) or any(parties and all(map(ledger.suspended, parties)) for parties in present): return "suspended"
         if it["due_since"] is None: return "not_due"
         if amounts_of(it, part) is None: return "bad_part"
+        if s.survivor(it) is not None: return "closed_out"
         if ledger.frozen(*it["accounts"]) or s.stopped(id): return "frozen"
         if any(it["withheld"]): return "withheld"
+
+    def survivor(s, obligation):
+        return s.ledger.cover.before.survivor(*obligation["members"])
+
+    def is_given_up(s, obligation, marks):
+        by_the_survivor = any(mark and member == s.survivor(obligation) for member, mark in zip(obligation["members"], marks))
+        return by_the_survivor or all(mark == WAIVED or mark == STOPPED and obligation["trade"] is not None for mark in marks)
 
     def take(s, sides):
         if any(it in s.taken for it in sides):
@@ -210,6 +224,7 @@ class Obligations:
             far_above = ledger.holdings[member] >= max(ledger.quota(member, "holdings"), ledger.newest(member, "holdings") + ledger.newest(member, "instructions"))
             if asset and amount > 0 and not ledger.free(account, asset) and far_above: return "holdings_quota"
             if amount: ledger.credit(account, asset, amount)
+        if refusal := ledger.cover.take_for_legs([(s.live[id], quantity, cash) for id, quantity, cash in moves]): return refusal
         ledger.put(s.changes, index, (s.record_legs, moves))
         return "settled"
 
@@ -221,19 +236,27 @@ class Obligations:
         sides = [side for side in (0, 1) if it["members"][side] == member]
         if not sides or member not in signers: return "unauthorized"
         if ledger.suspended(member) and f"recovery {member}" not in signers: return "suspended"
-        open_net = it["trade"] is None and it["due_since"] is None
+        if s.survivor(it) not in (None, member): return "closed_out"
+        open_net = is_open_net(it)
         before = it["marks"][sides[0]]
-        after = [mark if side in sides else it["marks"][side] for side in (0, 1)]
+        ends_alone = s.survivor(it) is not None and mark != NONE and not open_net
+        is_second, is_first = (mark != NONE and any(row[0] % LINKED == WAIVE and row[1] != member and row[2] == id and row[3] != NONE for row in rows) for rows in ledger.neighbours)
+        recorded = WAIVED if (is_first or is_second) and it["trade"] is None and not open_net else mark
         if mark == WAIVED and open_net: return "not_due"
         if mark == WAIVED and (quantity, cash) != (it["quantity"], it["cash"]): return "bad_part"
-        if mark == before: return "already_marked"
-        if mark == WAIVED and last and not all(after): return "not_marked"
+        if mark == before and not ends_alone: return "already_marked"
+        if mark == WAIVED and last and not s.is_given_up(it, [mark if side in sides else it["marks"][side] for side in (0, 1)]): return "not_marked"
         if before == STOPPED and member in s.hidden[id]["sponsors"] and ledger.full(member): return "instructions_quota"
-        if not s.take([(id, side) for side in ((0, 1) if mark == NONE else sides)]): return "obligation_taken"
-        ledger.put(s.changes, index, (s.record_mark, id, sides, mark))
-        newly = [side for record, *what in s.changes.values() if record == s.record_mark and what[0] == id for side in what[1]]
-        marked = all(it["marks"][side] or side in newly for side in (0, 1))
-        return "settled" if mark == NONE or marked and not open_net else "pending"
+        takes_back = mark == NONE or it["trade"] is None and (before, recorded) == (WAIVED, STOPPED)
+        if not s.take([(id, side) for side in ((0, 1) if takes_back else sides)]): return "obligation_taken"
+        is_sure = not open_net and (is_second or mark == WAIVED and last and not is_first)
+        if is_sure and (refusal := ledger.cover.take_for_legs([(it, it["quantity"], it["cash"])])): return refusal
+        ledger.put(s.changes, index, (s.record_mark, id, sides, recorded))
+        marks, has_ended = list(it["marks"]), False
+        for _, _, marked, new in [change for change in s.changes.values() if change[:2] == (s.record_mark, id)]:
+            marks = [new if side in marked else marks[side] for side in (0, 1)]
+            has_ended |= s.is_given_up(it, marks) and not open_net
+        return "settled" if mark == NONE or has_ended else "pending"
 
     def withhold(s, row, signers, index):
         member, id, on = row
@@ -264,6 +287,7 @@ class Obligations:
         if trade["id"] not in s.live:
             s.live[trade["id"]] = trade
             s.hidden[trade["id"]] = hidden
+            s.ledger.openers.append(hidden["payer"])
             return
         for name in "quantity", "cash", "trades":
             s.live[trade["id"]][name] += trade[name]
@@ -282,7 +306,7 @@ class Obligations:
         for side in sides:
             it["withheld"][side] |= (it["marks"][side], mark) == (STOPPED, WAIVED)
             it["marks"][side] = mark
-        ends = all(it["marks"]) and (it["trade"] is not None or it["due_since"] is not None)
+        ends = s.is_given_up(it, it["marks"]) and not is_open_net(it)
         s.tell(index, "waived" if ends else "marked", it, ends=ends)
 
     def record_flag(s, index, id, sides, on):
@@ -302,11 +326,11 @@ class Obligations:
         s.changes.clear()
         s.taken.clear()
         falling = [it for _, it, *_ in s.listed(None, False) if it["settle_at"] <= time]
-        lapsing = [it for _, it, *_ in s.listed(None, True) if it["due_since"] + 90 * DAY <= time]
+        lapsing = [it for _, it, *_ in s.listed(None, True) if it["due_since"] + 90 * DAY <= time]  # no run is long enough for a line to renew one
         for it in (falling + lapsing)[:8192]:
             if it["due_since"] is not None:
                 s.tell(None, "lapsed", it, ends=True)
-            elif all(it["marks"]):
+            elif s.is_given_up(it, it["marks"]):
                 s.tell(None, "waived", it, ends=True)
             else:
                 it["due_since"] = time

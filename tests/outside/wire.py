@@ -6,6 +6,8 @@ from blake3 import blake3
 INSTRUCT, CANCEL, OPEN, FREEZE, UNFREEZE, PROPOSE, ROTATE, GRANT, REVOKE, RECOVERY, REPLACE, DECLARE, LINKED = 3, 4, 5, 6, 7, 11, 12, 13, 14, 17, 18, 19, 64  # a row is (kind + LINKED, fields...)
 BOOK, SETTLE, WAIVE, APPOINT, DATED = range(20, 25)
 TURN, ONCE, WITHHOLD, CONSENT = range(25, 29)  # a turn's row ends with the head that it leads to
+LINE, REQUIRE, POSTER, PRICES, PLEDGE, RELEASE = range(29, 35)
+CLOSE_OUT = 6  # among the decisions
 VENUES = (100, 102)  # the genesis's, and one that the runs with obligations admit
 CHANGES = "due settled marked waived lapsed".split()
 Dated = collections.namedtuple("Dated", "member side account counterparty asset quantity cash trade valid_until hold reference settle_at currency net flags revision")
@@ -15,7 +17,8 @@ symbol_in_use supply_exceeded ledger_full pending suspended unknown_motion accou
 unknown_instruction validity_ended mismatch_side mismatch_asset mismatch_quantity mismatch_cash instructions_quota mandate_exceeded unknown_validator name_in_use
 too_many_changes unsound_parameters unsupported_protocol too_soon unsound_governors sent_too_late too_far_ahead matched mismatch_currency mismatch_date net_closed
 unknown_obligation not_due bad_part obligation_taken already_marked no_mandate not_marked
-out_of_turn repeated id_in_use withheld already_withheld not_withheld no_consent lowers_f numeric_name""".split()
+out_of_turn repeated id_in_use withheld already_withheld not_withheld no_consent lowers_f numeric_name
+uncovered no_line prices_expired prices_out_of_order pledge_limit not_pledged closed_out lines_quota prices_quota pledges_quota""".split()
 CODE, PARAMETERS = {name: chr(48 + at) for at, name in enumerate(OUTCOMES)}, "horizon_ms max_skew_ms max_block_work max_lane_work max_uncertified_work".split()
 POOL = [1000 * k + 300 + member for k in range(4) for member in range(6)]  # the accounts of the instructions, which trade only among themselves
 
@@ -60,6 +63,9 @@ def events_of(notice): return notice[3] if len(notice) > 3 else []
 def clearing_bytes(kind, rest):
     if kind == SETTLE: return uv(len(rest[0])) + b"".join(bytes.fromhex(id) + uv(part) for id, part in rest[0])
     if kind == TURN: return fields(*rest[:2], bytes.fromhex(rest[2]), rest[3])
+    if kind == LINE: return uv(*rest[:2]) + option(rest[2] and zigzag(rest[2])) + uv(rest[3])
+    if kind == POSTER: return uv(rest[0]) + option(rest[1])
+    if kind == PRICES: return uv(*rest[:3], len(rest[3]), *(it for quote in rest[3] for it in quote), len(rest[4]), *rest[4])
     if kind == ONCE: return fields(*rest)
     if kind == WITHHOLD: return fields(rest[0], bytes.fromhex(rest[1]), rest[2])
     if kind != WAIVE: return uv(*rest)
@@ -199,6 +205,32 @@ class Wire:
         sections, at, _, _, instructions, _ = H(b"sections", s.d[at:s.i]), s.i, s.int(), s.take(64), s.take(32), s.take(32)
         s.sound &= sections == instructions and roots.get(2) == H(b"guard-pages", uv(pages) + (root if lines else bytes(32)))
         return dict(s.proof("state", H(b"state", s.d[at:s.i])), a="guard", proven=key.hex(), record=next((it for own, _, _, it in lines if own == key), None))
+    def line(s):
+        def wide(): return int.from_bytes(s.take(32), "little", signed=True)
+        at, line = s.i, dict(creditor=s.int(), debtor=s.int(), credit=s.signed() if s.int() else None, pledged=wide(), worth=wide(), cover=wide(), survivor=s.option())
+        pledges_at, line["pledges"] = s.i, s.many(lambda: [s.int() for _ in range(3)])
+        return line, H(b"line", s.d[at:pledges_at] + H(b"pledges", s.d[pledges_at:s.i]))
+    def lines(s): return dict(a="lines", listed=[line for line, _ in s.many(s.line)])
+    def terms(s): return [s.int(), s.option(), s.int(), s.int()]
+    def cover_path(s, creditor):
+        """Gives the creditor's terms, the digests of its quotes and its lines, and the proof."""
+        terms, quotes, lines, digest = [0, None, 0, 0], H(b"quotes", uv(0)), {}, None
+        if s.int():
+            at, terms, quotes, lines, _ = s.i, s.terms(), s.take(32), dict(s.many(lambda: (s.int(), s.take(32)))), s.take(32)
+            digest = H(b"member-cover", s.d[at:s.i])
+        at, members = s.i, dict(s.many(lambda: (s.int(), s.take(32))))
+        root, at, _, roots = H(b"cover", s.d[at:s.i]) if members else None, s.i, s.take(32), dict(s.many(lambda: (s.int(), s.take(32))))
+        sections, at, _, _, instructions, _ = H(b"sections", s.d[at:s.i]), s.i, s.int(), s.take(64), s.take(32), s.take(32)
+        s.sound &= sections == instructions and 2 in roots and roots.get(3) == root and members.get(creditor) == digest
+        return terms, quotes, lines, s.proof("state", H(b"state", s.d[at:s.i]))
+    def proven_line(s):
+        creditor, debtor, (line, digest) = s.int(), s.int(), s.line() if s.int() else (None, None)
+        _, _, lines, proof = s.cover_path(creditor)
+        return dict(proof, sound=s.sound and lines.get(debtor) == digest, a="line", proven=[creditor, debtor], line=line)
+    def proven_prices(s):
+        member, terms, at, quotes = s.int(), s.terms(), s.i, s.many(lambda: [s.int() for _ in range(4)])
+        digest, (*proven, _, proof) = H(b"quotes", s.d[at:s.i]), s.cover_path(member)
+        return dict(proof, sound=s.sound and proven == [terms, digest], a="prices", proven=member, terms=terms, quotes=quotes)
     def block(s):
         s.created = {}
         results, notices, bodies = s.many(s.result), s.many(s.notice), s.many(lambda: s.take(s.int()))
