@@ -91,6 +91,7 @@ does not have was measured on one of those.
 | [Obligations](obligations.md) | A dated trade is a debt that one transaction settles in sets, and two rounds of attacks gave the rules their shape. |
 | [Files and keys](files-and-keys.md) | One reader takes what spreadsheets save, a bulk file is checked into a spool, and one thread for each key calls a token. |
 | [ISO 20022](iso20022.md) | A folder's journal records each decision, both sides hash their way to one trade id, and what is not understood is refused. |
+| [Folders on turns](folders-on-turns.md) | The notes of a folder's turns are its journal, and what cannot be proven stops the run. |
 | [One rule for a folder](folder-rule.md) | Only a trade's newest message is signed, and what is ambiguous is refused. |
 | [The settler](settler.md) | It is a client that keeps nothing, rations scarce funds over the whole day, sends through every lane, and leaves it to the ledger's lines that no member collects only its gains. |
 | [What a result lists](what-a-result-lists.md) | One function says what a transaction moves, and notices will list what a `settle` has moved. |

@@ -82,10 +82,16 @@ def distant_network(tmp_path):
 
 
 @pytest.fixture
-def hasty_network(tmp_path):
+def first_protocol():
+    """That of `hasty_network`, if it is not to be the newest."""
+
+
+@pytest.fixture
+def hasty_network(tmp_path, first_protocol):
     """Its envelopes expire after some seconds."""
     folder = tmp_path / "net"
-    with Devnet(folder, "--validators", "1", "--accounts", "1000"):
+    protocol = ["--protocol", str(first_protocol)] if first_protocol else []
+    with Devnet(folder, "--validators", "1", "--accounts", "1000", *protocol):
         genesis = json.loads((folder / "genesis.json").read_text())
     genesis["parameters"] |= {"horizon_ms": 8_000, "max_skew_ms": 500}
     (folder / "genesis.json").write_text(json.dumps(genesis))

@@ -2,13 +2,18 @@
 
 import contextlib
 import dataclasses
+import datetime
 import json
 from pathlib import Path
 
 import iso
 import tallyrun as t
 from desk import Desk
-from iso import NEXT_WEEK, Office
+from devnet import eventually
+from iso import APPLE, NEXT_WEEK, TODAY, Office
+
+DAY_MS = 86_400_000
+MIDNIGHT = (datetime.date.fromisoformat(TODAY) - datetime.date(1970, 1, 1)).days * DAY_MS
 
 
 def offices(desk: Desk, *members: int) -> list[Office]:
@@ -70,18 +75,110 @@ def lose_the_note(office: Office) -> None:
 
 
 def signed(journal: Path) -> list[t.Entry]:
-    """All rows of all envelopes that it has recorded."""
+    """All rows of all envelopes that it has recorded. A turn that is signed again counts once."""
     lines = journal.read_text().split("\n")[:-1] if journal.exists() else []
-    texts = (json.loads(line)["signed"] for line in lines if line.startswith('{"signed"'))
-    envelopes = (t.Envelope.parse(bytes.fromhex(it)) for it in texts)
-    return [entry for envelope in envelopes for entry in envelope.content.entries]
+    events = (json.loads(line) for line in lines if line.startswith(('{"signed"', '{"noted"')))
+    rows, turns = [], set()
+    for text in (event.get("signed") or event["noted"]["envelope"] for event in events):
+        entries = t.Envelope.parse(bytes.fromhex(text)).content.entries if text else ()
+        if entries and isinstance(entries[0].transaction, t.Turn):
+            rows += entries[1:] if entries[0] not in turns else ()
+            turns.add(entries[0])
+        else:
+            rows += entries
+    return rows
+
+
+def raise_the_protocol(desk: Desk) -> None:
+    desk.run("govern raise-protocol 3")
+    desk.run("epoch --wait-for 1")
+
+
+def move_the_trade_date(office: Office, file: str, days: int) -> None:
+    path, element = office.inbox / f"{file}.xml", ">{}</Dt></Dt></TradDt>"
+    day = datetime.date.fromisoformat(TODAY) + datetime.timedelta(days)
+    path.write_text(path.read_text().replace(element.format(TODAY), element.format(day)))
+
+
+class Folder:
+    """A seller's. Its journal is later lost, or put back as it was after its first runs."""
+
+    def __init__(self, offices: list[Office], is_copied: bool = False) -> None:
+        self.seller, self.buyer = self.pair = offices
+        self.desk, self.journal = self.seller.desk, self.seller.inbox / ".journal"
+        self.copy = b""
+        if is_copied:
+            self.sell("early", 1, 1)
+            self.seller.send()
+            self.seller.cancel("early", "DELI")
+            self.seller.send()
+            self.archive("early", "cancel-early")
+            self.back_up()
+
+    def sell(self, *terms: object, **options: str) -> None:
+        sell(*self.pair, *terms, **options)
+
+    def reject(self, reference: str, **options: str) -> None:
+        freeze(self.seller)
+        self.sell(reference, **options)
+        assert self.seller.send(status=3)[reference] == "frozen"
+        freeze(self.seller, False)
+
+    def archive(self, *files: str) -> None:
+        for file in files:
+            (self.seller.inbox / f"{file}.xml").unlink()
+
+    def back_up(self) -> None:
+        self.copy = self.journal.read_bytes()
+
+    def forget(self, keeps_the_note: bool = False) -> None:
+        self.journal.write_bytes(self.copy)
+        if not keeps_the_note:
+            lose_the_note(self.seller)
+
+    def stops(self, words: str, options: str = "") -> None:
+        """A run says so, and neither signs nor advises anything, nor calls a file unsent."""
+        before = signed(self.journal), set(self.seller.outbox.glob("*.xml"))
+        assert words in self.desk.run(f"{self.seller.sending} {options}", [6])
+        assert (signed(self.journal), set(self.seller.outbox.glob("*.xml"))) == before
+        assert "unsent" not in Path(f"{self.seller.inbox}.results.csv").read_text()
+
+    def recover(self, options: str = "") -> None:
+        party = "" if "--party" in self.seller.sending else f"--party {self.seller.member}"
+        for retry in "", "--again --uncorrected":
+            self.stops("tallyrun recover", f"{retry} {party}")
+        self.desk.run(f"recover {self.seller.inbox} {options}")
+
+    def refusals(self, options: str = "") -> str:
+        return self.desk.complaint(f"{self.seller.sending} {options}", 3)
+
+    def expect(self, *references: str) -> None:
+        eventually(lambda: pending(self.seller) == list(references))
+
+    def send_and_match(self, reference: str, status: int = 0) -> str:
+        """Returns the id of the obligation."""
+        self.seller.send(status=status)
+        sides = self.desk.client.pending_sides
+        [side] = eventually(
+            lambda: [it for it in sides(self.seller.member) if it.reference == reference]
+        )
+        return match(side, self.buyer).hex()
+
+    def fund(self) -> None:
+        self.desk.run(f"upkeep issue 10 {APPLE} --to {self.seller.account}")
+        self.desk.fund({(self.buyer.account, t.CASH): 90_00})
+        eventually(lambda: self.desk.owed(self.seller.member, due=True))
+
+    def settle(self, obligation: str) -> None:
+        self.fund()
+        self.desk.run(f"settle {obligation}")
 
 
 def rejected(office: Office) -> set[tuple[str, str]]:
     """The kind and the `TxId` of each answer that `submit` has written."""
     trees = {path: iso.etree.parse(path) for path in office.outbox.glob("*.xml")}
     return {
-        (path.name[13:21], tree.findtext(".//{*}CxlReqRef") or tree.findtext(".//{*}AcctOwnrTxId"))
+        (path.name[13:21], next(tree.iter("{*}CxlReqRef", "{*}ReqRef", "{*}AcctOwnrTxId")).text)
         for path, tree in trees.items()
         if tree.find(".//{*}Rjctd") is not None
     }

@@ -55,7 +55,7 @@ def read(path: Path) -> tuple[str, object]:
 def words(status: object) -> str:
     """Such as `umtchd CMIS`."""
     [(name, detail)] = [(name, it) for name, it in vars(status).items() if it is not None]
-    return " ".join([name, *(reason.cd.cd.value for reason in detail.rsn or [])])
+    return " ".join([name, *(reason.cd.cd.value for reason in getattr(detail, "rsn", None) or [])])
 
 
 def gist(kind: str, message: object) -> str:
@@ -64,6 +64,8 @@ def gist(kind: str, message: object) -> str:
         return f"{message.tx_id.acct_ownr_tx_id}: {', '.join(map(words, parts))}"
     if kind == "sese.027":
         return f"cancel {message.cxl_req_ref}: {words(message.prcg_sts)}"
+    if kind == "sese.031":
+        return f"modify {message.req_ref}: {words(message.prcg_sts)}"
     ids, cash = message.tx_id_dtls, message.sttld_amt
     [quantity] = (
         it for it in vars(message.qty_and_acct_dtls.sttld_qty.qty).values() if it is not None
@@ -123,6 +125,10 @@ class Office:
     def cancel(self, reference: str, side: str, file: str = "") -> None:
         text = sample("sese.020").replace("A-1", reference).replace("DELI", side)
         (self.inbox / f"{file or 'cancel-' + reference}.xml").write_text(text)
+
+    def hold(self, reference: str, file: str, is_on: bool = True) -> None:
+        text = sample("sese.030").replace("A-1", reference).replace("true", str(is_on).lower())
+        (self.inbox / f"{file}.xml").write_text(text)
 
     @property
     def sending(self) -> str:

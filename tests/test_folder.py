@@ -57,56 +57,32 @@ def test_a_request_to_cancel_leaves_a_stop_in_place_and_is_answered_as_pending(d
         assert "cancel A: canc CANI" in seller.news()
 
 
-@pytest.mark.parametrize("name", ["cancel-A", "second"])
-def test_a_second_request_after_a_withdrawal_is_sent_and_the_first_is_not(desk, pair, waive, name):
+def test_a_request_is_known_by_its_name_and_bytes_for_good(desk, pair, waive):
     seller, _ = pair
     seller.cancel("A", "DELI")
     seller.send()
     desk.run(f"{waive} --withdraw")
-    seller.send("--again")
-    assert list(marks(seller).values()) == [t.Mark.NONE]
-    if name == "cancel-A":
-        (seller.inbox / "cancel-A.xml").unlink()
-        seller.send()
-    seller.cancel("A", "DELI", file=name)
-    assert seller.send()[name] == "pending"
+    (seller.inbox / "cancel-A.xml").unlink()
+    seller.send()
+    seller.cancel("A", "DELI")
+    for options in "", "--again":
+        assert seller.send(options)["cancel-A"] == "withdrawn"
+        assert list(marks(seller).values()) == [t.Mark.NONE]
+    assert rejected(seller) == set()
+    seller.cancel("A", "DELI", file="second")
+    assert seller.send()["second"] == "pending"
     assert list(marks(seller).values()) == [t.Mark.WAIVED]
 
 
-def test_a_restored_folder_does_not_repeat_a_withdrawn_request(desk, pair, waive):
+def test_a_request_that_came_before_its_instruction_stays_refused_and_is_told_the_remedy(pair):
     seller, _ = pair
-    seller.cancel("A", "DELI")
-    seller.send()
-    file = seller.inbox / "cancel-A.xml"
-    written = file.stat().st_mtime
-    file.touch()
-    assert seller.send()["cancel-A"] == "pending"
-    desk.run(f"{waive} --withdraw")
-    os.utime(file, (written - 0.5,) * 2)
-    assert seller.send()["cancel-A"] == "withdrawn"
-    assert rejected(seller) == set()
-    file.touch()
-    for options in ("", "--again", "--again"):
-        assert seller.send(options, 3)["cancel-A"] == "refused"
-        assert list(marks(seller).values()) == [t.Mark.NONE]
-    assert rejected(seller) == {("sese.027", "A")}
-
-
-@pytest.mark.parametrize("was_seen_gone", [True, False])
-def test_a_request_under_the_name_of_a_refused_one_is_sent_or_answered(pair, was_seen_gone):
-    seller, _ = pair
+    seller.key = seller.desk.key(seller.member)
     seller.cancel("A", "DELI")
     seller.send(status=3)
-    if was_seen_gone:
-        (seller.inbox / "cancel-A.xml").unlink()
     sell(*pair, "A")
-    seller.send(status=0 if was_seen_gone else 3)
-    seller.cancel("A", "DELI")
-    if was_seen_gone:
-        assert seller.send() == {"A": "cancelled", "cancel-A": "done"}
-    else:
-        assert "a file of another name" in seller.desk.complaint(seller.sending, 3)
-        assert len(list(seller.outbox.glob("*.sese.027.xml"))) == 2
+    assert seller.send(status=3) == {"A": "pending", "cancel-A": "refused"}
+    assert "a file of another name" in seller.desk.complaint(f"{seller.sending} --again", 3)
+    assert len(list(seller.outbox.glob("*.sese.027.xml"))) == 2
 
 
 def test_a_link_through_an_unreadable_correction_makes_no_second_trade(pair):
@@ -161,23 +137,6 @@ def test_a_correction_takes_the_pending_amount_beside_its_original(pair):
     sell(*pair, "A", common_id="X")
     sell(*pair, "B", cash=901, common_id="X", link="A")
     assert seller.send("--tolerance USD=1", 3) == {"A": "refused", "B": "matched"}
-
-
-def test_a_matched_trade_is_not_advised_as_rejected_after_the_journal_is_lost(desk, pair):
-    seller, buyer = pair
-    for reference in "AB":
-        sell(*pair, reference)
-    seller.send()
-    for side in desk.client.pending_sides(seller.member):
-        match(side, buyer)
-    seller.cancel("A", "DELI")
-    seller.send()
-    with contextlib.closing(readers.Postgres()) as postgres:
-        seller.database = postgres.create()
-        seller.news()
-        (seller.inbox / ".journal").unlink()
-        assert seller.send(status=3)["B"] == "duplicate_instruction"
-        assert [it for it in seller.news() if it.startswith("B")] == []
 
 
 def test_the_results_follow_a_request_that_waited(desk, pair, waive):
@@ -278,6 +237,7 @@ def test_again_does_not_send_a_rejected_instruction_beside_what_may_be_its_corre
 
 def test_again_does_not_cancel_an_instruction_by_a_request_that_came_before_it(pair):
     seller, _ = pair
+    seller.key = seller.desk.key(seller.member)
     sell(*pair, "A", quantity=0)
     seller.cancel("A", "DELI")
     seller.send(status=3)
@@ -296,10 +256,8 @@ def test_a_message_that_was_never_signed_is_not_sent_once_its_file_has_gone(desk
     desk.run(f"{seller.sending} {reader} --key missing.key", [1])
     (seller.inbox / "wrong.xml").unlink()
     sell(*pair, "right", cash=900)
-    assert seller.send(status=3) == {"wrong": "refused", "kept": "pending", "right": "pending"}
-    assert pending(seller) == ["kept", "right"]
-    assert rejected(seller) == {("sese.024", "wrong")}
     assert seller.send() == {"kept": "pending", "right": "pending"}
+    assert pending(seller) == ["kept", "right"]
 
 
 def test_a_request_whose_details_are_of_another_trade_cancels_nothing(pair):
@@ -337,7 +295,7 @@ def test_an_instruction_for_another_members_account_is_answered_once(desk, pair)
     seller.key, seller.account = desk.key(seller.member), 0
     sell(*pair, "A")
     for _ in range(2):
-        assert seller.send(status=3) == {"A": "unauthorized"}
+        assert seller.send(f"--party {seller.member}", 3) == {"A": "unauthorized"}
     assert rejected(seller) == {("sese.024", "A")}
     assert len(list(seller.outbox.glob("*.xml"))) == 1
 
@@ -388,7 +346,7 @@ def test_results_are_renewed_only_once_after_an_epoch_has_ended(desk, pair):
     for _ in range(2):
         assert seller.send() == dict.fromkeys("ABC", "pending")
         events = map(json.loads, (seller.inbox / ".journal").read_text().splitlines())
-        assert [place for it in events for place, _ in it.get("renewed", [])] == [0, 1, 2]
+        assert [place for it in events for place, _ in it.get("renewed", [])] == [0, 1, 2, 3]
 
 
 @pytest.fixture
@@ -433,14 +391,23 @@ def test_nothing_is_signed_after_ctrl_c(hasty_pair):
         assert (run.wait(), signed(seller.inbox / ".journal")) == (6, [])
 
 
-def test_a_run_is_not_called_expired_while_another_of_its_envelopes_is_in_doubt(
+def test_a_run_whose_turns_expire_calls_its_files_unsent_and_the_next_sends_them(
     hasty_pair, tmp_path, monkeypatch
 ):
     seller, _ = hasty_pair
+    sell(*hasty_pair, "first")
+    seller.send()
     for number in range(4_000):
         sell(*hasty_pair, f"S{number}")
     clock, source = tmp_path / "clock.so", ROOT / "tests/old-network/clock.c"
     subprocess.run(["cc", "-shared", "-fPIC", "-o", clock, source, "-ldl"], check=True)
     monkeypatch.setenv("LD_PRELOAD", str(clock))
     monkeypatch.setenv("CLOCK_SHIFT_S", "-10")
-    assert set(seller.send(status=6).values()) == {"unsent", "unknown"}
+    assert "an envelope expired" in seller.desk.run(seller.sending, [6])
+    monkeypatch.setenv("CLOCK_SHIFT_S", "0")
+    assert (set(seller.send("--status", 6).values()), pending(seller)) == (
+        {"pending", "unsent"},
+        ["first"],
+    )
+    assert set(seller.send().values()) == {"pending"}
+    assert len(pending(seller)) == 4_001

@@ -9,8 +9,8 @@
    gets no accepted `TxId` rejected.
 7. Instructions that are not ambiguous all go, identical ones too.
 8. A journal that release 0.4.0 has finished sends nothing.
-9. However often the journal is lost or put back and files are archived, 1 and 4 hold, the ledger
-   accepts no `TxId` twice, only a new request changes a live side, and new trades go.
+9. However often the journal is lost or put back, a run stops until it is recovered, and then
+   all of the above holds.
 
 `FOLDER_SEED` names the first of other seeds, and `FORGETFUL_DAYS` may be from 4 to 36.
 """
@@ -24,9 +24,21 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 
+import pytest
+
 import tallyrun as t
 from devnet import eventually
-from folders import freeze, lose_the_note, marks, match, offices, rejected, sell, signed
+from folders import (
+    Folder,
+    freeze,
+    marks,
+    match,
+    offices,
+    raise_the_protocol,
+    rejected,
+    sell,
+    signed,
+)
 from iso import APPLE
 from test_old_journals import desk, old_release  # noqa: F401
 
@@ -70,15 +82,14 @@ class Trade:
 class Day:
     DEEDS = "new new correct correct cancel cancel resend resend mend copy remove freeze"
 
-    def __init__(self, pair, seed, naming):
+    def __init__(self, pair, seed, naming, has_turns=True):
         self.seller, self.buyer = self.pair = pair
         self.desk, self.inbox = self.seller.desk, self.seller.inbox
         self.chance, self.naming = random.Random(seed), random.Random(f"{seed} {naming}")
         self.story = [f"seed {seed}"]
         self.trades, self.accepted, self.matched = [], {}, {}
+        self.seller.names = f"--party {self.seller.member}" if has_turns else ""
         self.is_frozen, self.has_finished, self.was_killed = False, True, False
-        # By `TxId`, the names of removed requests: before a run has finished, and after.
-        self.vacated, self.vacant = {}, {}
         self.start = time.time()
         self.answers = set()
         """Since the last run that finished."""
@@ -86,8 +97,6 @@ class Day:
         """The instructions that came last, if one run is known to have seen them all first."""
         self.unrivalled = set()
         """Those with a `CmonId`, if all that have come since without a link have one too."""
-        self.unseen_stops = set()
-        """The `TxId`s that were stopped by hand, and have had no request since."""
         self.counts = collections.Counter()
 
     def require(self, number, holds, *details):
@@ -95,8 +104,7 @@ class Day:
         assert holds, "\n".join([*self.story, f"property {number} is broken: {details}"])
 
     def new_name(self, message):
-        used = not message.cash and self.vacant.pop(message.reference, None)
-        message.files.append(used or f"{self.naming.randrange(10**9)}")
+        message.files.append(f"{self.naming.randrange(10**9)}")
         return message.files[-1]
 
     def instruct(self, trade, reference="", cash=0, link="", isin=APPLE):
@@ -161,8 +169,6 @@ class Day:
         if deed == "remove":
             for path in paths:
                 path.unlink()
-                if not message.cash:
-                    self.vacated[message.reference] = path.stem
             message.files.clear()
             # A later message could not be linked to the earlier ones through this one.
             trade.is_closed |= not message.is_seen
@@ -182,8 +188,6 @@ class Day:
                 mark = t.Stopped() if own[obligation] == t.Mark.NONE else t.Unmarked()
                 self.desk.send([t.Waive(self.seller.member, obligation, mark)], self.seller.member)
                 self.story.append(f"{reference} gets {mark}")
-                if own[obligation] == t.Mark.NONE:
-                    self.unseen_stops.add(reference)
                 if self.chance.random() < 0.5:
                     self.cancel(self.trade_of(reference), reference)
 
@@ -282,8 +286,6 @@ class Day:
             self.require(4, self.signed() == before)
             self.was_killed = False
             self.answers.clear()
-            self.vacant |= self.vacated
-            self.vacated.clear()
 
     def doubles(self, entry):
         """Whether it is a new side beside one that can settle."""
@@ -345,18 +347,14 @@ class Day:
 
     def check_trades(self, were_live, options):
         pending, own = self.live_terms()
-        live, unseen_stops = {*pending, *own}, set(self.unseen_stops)
+        live = {*pending, *own}
         for trade in self.trades:
             sides = live & {it.reference for it in trade.messages}
             self.require(1, len(sides) <= 1, sides)
             for it in trade.messages:
                 if it.files and not it.cash and not it.is_seen and it.reference in were_live:
                     is_unmarked = own.get(it.reference) == t.Mark.NONE
-                    # An old journal would show the same for a request that was withdrawn.
-                    is_refused = set(it.reported.values()) == {"refused"}
-                    is_doubted = it.reference in unseen_stops and is_refused
-                    self.require(5, it.reference not in pending and is_unmarked == is_doubted, it)
-                    self.unseen_stops.discard(it.reference)
+                    self.require(5, it.reference not in pending and not is_unmarked, it)
             newest = trade.messages[-1]
             is_new = not (newest.is_seen or self.was_killed)
             is_beyond_doubt = newest in self.newcomers or newest in self.unrivalled
@@ -376,76 +374,26 @@ class Day:
 
 
 class ForgetfulDay(Day):
-    """It has no resends, since only the journal can tell two rejected ones from twins."""
-
-    DEEDS = "new new new correct correct correct cancel cancel mend copy remove remove freeze"
-
-    def __init__(self, *arguments, keeps_the_note):
+    def __init__(self, *arguments):
         super().__init__(*arguments)
-        self.keeps_the_note = keeps_the_note
-        self.journal, self.copies = self.inbox / ".journal", [b""]
-        self.ids = {}
-        """By `TxId`, the trade id that the ledger has accepted."""
-        self.spent = set()
-        """The requests that have had their effect."""
-
-    def begin_a_trade(self):
-        """Some are identical to a trade of an earlier run."""
-        numbers = [it.number for it in self.trades if not it.common_id]
-        if not numbers or self.chance.random() < 0.6:
-            return super().begin_a_trade()
-        self.trades.append(Trade(self.chance.choice(numbers), ""))
-        return self.instruct(self.trades[-1])
-
-    def forget(self):
-        nth = self.chance.choice([0, self.chance.randrange(len(self.copies))])
-        self.journal.write_bytes(self.copies[nth])
-        if not self.keeps_the_note:
-            lose_the_note(self.seller)
-        self.story.append(f"the journal is as after step {nth}")
-        if self.chance.random() < 0.3:
-            self.story.append("run with another member's key")
-            self.finish("--key 1.key")
+        self.folder, self.copies = Folder(self.pair), [b""]
 
     def step(self, forgets):
-        known = len(self.trades)
-        options = self.prepare()
-        before = self.live_terms()
-        if forgets:
-            self.forget()
-        self.story.append(f"step {len(self.copies)}: run {options}")
-        self.finish(options)
-        self.copies.append(self.journal.read_bytes())
-        self.check_changes(*before)
-        pending, own = self.pending(), self.live_terms()[1]
-        for reference, side in pending.items():
-            first = self.ids.setdefault(reference, side.instruction.trade)
-            self.require(9, first == side.instruction.trade and reference not in own, reference)
-            self.accepted[reference] = side
-        self.require(9, len(pending) == len(self.desk.client.pending_sides(self.seller.member)))
-        for nth, trade in enumerate(self.trades):
-            sides = {*pending, *own} & {it.reference for it in trade.messages}
-            is_plain = nth >= known and len(trade.messages) == 1 and trade.last.files
-            must_go = is_plain and not (forgets or self.is_frozen)
-            self.require(9, len(sides) == 1 if must_go else len(sides) <= 1, trade, sides)
-            for message in trade.messages:
-                message.is_seen |= bool(message.files)
-        rows = self.signed()
-        self.finish()
-        self.require(9, self.signed() == rows, "a second run has signed")
+        if forgets and self.copies[-1]:
+            rows = self.signed()
+            nth = self.chance.choice([0, self.chance.randrange(len(self.copies))])
+            self.story.append(f"the journal is as after step {nth}")
+            self.folder.copy = self.copies[nth]
+            self.folder.forget()
+            if self.turns(self.copies[nth]) < self.turns(self.copies[-1]):
+                self.folder.recover()
+            self.require(9, self.signed() == rows)
+        super().step(None)
+        self.copies.append(self.folder.journal.read_bytes())
 
-    def check_changes(self, were_pending, marks_before):
-        pending, own = self.live_terms()
-        ended = (it for it in were_pending if it not in pending)
-        for reference in (*ended, *(it for it, mark in marks_before.items() if own[it] != mark)):
-            trade = self.trade_of(reference)
-            # The request may name an amendment that has come with it.
-            named = (it for it in trade.messages if it.reference == reference or trade.common_id)
-            requests = {it for it in named if it.files and not it.cash} - self.spent
-            is_amended = trade.common_id and any(it.reference in pending for it in trade.messages)
-            self.require(9, requests or is_amended, reference, "was given up unasked")
-            self.require(9, marks_before.get(reference) != t.Mark.STOPPED, "a stop was lifted")
-            self.spent |= {it for it in requests if it.reference == reference}
+    @staticmethod
+    def turns(journal):
+        return journal.count(b'{"certified"')
 
 
 def test_a_folder_that_is_worked_at_random_signs_only_what_is_meant(desk):  # noqa: F811
@@ -459,9 +407,7 @@ def test_a_folder_that_is_worked_at_random_signs_only_what_is_meant(desk):  # no
         return day
 
     def play_forgetfully(nth):
-        """Every fourth loses only its journal, and the others the user's home too."""
-        pair = offices(desk, 2 * nth + 1, 2 * nth + 2)
-        day = ForgetfulDay(pair, FIRST_SEED + nth, nth, keeps_the_note=nth % 4 == 3)
+        day = ForgetfulDay(offices(desk, 2 * nth + 1, 2 * nth + 2), FIRST_SEED + nth, nth)
         for _ in range(STEPS):
             day.step(day.chance.random() < 0.2)
         return day
@@ -489,10 +435,12 @@ def test_plain_again_sends_older_retries_whose_common_ids_differ(desk):  # noqa:
     eventually(lambda: len(day.pending()) == 3)
 
 
+@pytest.mark.parametrize("first_protocol", [2])
 def test_a_random_journal_of_the_last_release_sends_nothing(old_release, desk):  # noqa: F811
-    day = Day(offices(desk, 1, 2), FIRST_SEED, 0)
+    day = Day(offices(desk, 1, 2), FIRST_SEED, 0, has_turns=False)
     with old_release():
         for _ in range(STEPS):
             day.finish(day.prepare())
     before = day.signed()
+    raise_the_protocol(desk)
     day.require(8, before and day.finish() in (0, 3) and day.signed() == before)

@@ -1,16 +1,14 @@
 """No correction becomes a second trade, and no rejection is of something that the ledger has."""
 
 import itertools
-import re
 
 import pytest
 
 import tallyrun as t
 from desk import ISSUER, open_desk
 from devnet import eventually
-from folders import freeze, marks, match, offices, pending, rejected, sell
+from folders import freeze, match, offices, pending, rejected, sell
 from iso import APPLE, BAYER, TODAY
-from test_clearing_settler import edit_the_addresses, relay_before
 
 
 @pytest.fixture(scope="module")
@@ -62,6 +60,8 @@ class Sale:
         ("ask grant", None),
         ("grant ask", None),
         ("stop ask grant", None),
+        ("stop grant", None),
+        ("settle", "has settled, wholly or in part"),
         ("ask", "can settle until the counterparty"),
         ("ask withdraw", "cancel that"),
         ("ask settle", "has settled, wholly or in part"),
@@ -81,14 +81,12 @@ def test_a_matched_trade_is_corrected_only_once_all_of_it_is_cancelled(pair, sto
         assert pending(seller) == ([] if refusal else ["B"])
 
 
-def test_after_a_withdrawn_stop_a_request_goes_from_a_second_file(pair):
+def test_after_a_withdrawn_stop_a_request_goes(pair):
     seller, sale = pair[0], Sale(*pair)
     sale.do("stop")
     sale.do("withdraw")
     seller.cancel("A", "DELI")
-    assert "has been withdrawn" in sale.desk.complaint(seller.sending, 3)
-    seller.cancel("A", "DELI", file="second")
-    assert seller.send(status=3)["second"] == "pending"
+    assert seller.send()["cancel-A"] == "pending"
 
 
 def test_a_correction_that_came_with_its_request_goes_once_that_is_granted(pair):
@@ -202,33 +200,6 @@ def test_again_does_not_reject_a_request_whose_mended_version_was_accepted(pair)
     assert len(list(seller.outbox.glob("*.xml"))) == 1
 
 
-@pytest.mark.parametrize("story", ["ask", "ask withdraw", "ask settle"])
-def test_a_trade_beside_its_request_is_not_called_unsent_after_the_journal_is_lost(pair, story):
-    seller, sale = pair[0], Sale(*pair)
-    for step in story.split():
-        sale.do(step)
-    before = marks(seller)
-    (seller.inbox / ".journal").unlink()
-    for options in "", "--again":
-        assert seller.send(options, 3)["A"] == "duplicate_instruction"
-        assert rejected(seller) == (set() if story == "ask" else {("sese.027", "A")})
-        assert marks(seller) == before
-
-
-def test_a_refused_correction_stays_refused_after_the_journal_is_lost(pair):
-    seller, _ = pair
-    for reference in "twin", "A":
-        sell(*pair, reference)
-        seller.send()
-    (seller.inbox / "twin.xml").unlink()
-    (seller.inbox / ".journal").unlink()
-    sell(*pair, "B", cash=89, link="A")
-    assert seller.send(status=3) == {"A": "duplicate_instruction", "B": "refused"}
-    seller.cancel("A", "DELI")
-    assert "cancel it by hand" in seller.desk.complaint(f"{seller.sending} --again", 3)
-    assert pending(seller) == ["A", "twin"]
-
-
 def test_a_stopped_trade_that_the_counterparty_has_ended_can_be_corrected(pair):
     seller, sale = pair[0], Sale(*pair)
     sale.do("stop")
@@ -236,39 +207,6 @@ def test_a_stopped_trade_that_the_counterparty_has_ended_can_be_corrected(pair):
     sell(*pair, "B", cash=89, link="A")
     sale.do("ask")
     assert pending(seller) == ["B"]
-
-
-@pytest.mark.parametrize("is_archived", [False, True])
-def test_a_trade_that_a_new_journal_has_called_a_duplicate_is_not_doubled(pair, is_archived):
-    seller, sale = pair[0], Sale(*pair)
-    (seller.inbox / ".journal").unlink()
-    assert seller.send(status=3) == {"A": "duplicate_instruction"}
-    if is_archived:
-        (seller.inbox / "A.xml").unlink()
-    sell(*pair, "B", cash=89, link="A")
-    assert seller.send(status=3)["B"] == "refused"
-    sale.do("ask")
-    assert (pending(seller), list(marks(seller).values())) == ([], [t.Mark.NONE])
-    sale.do("stop")
-    sale.do("grant")
-    sell(*pair, "C", cash=89)
-    for options in "", "--again", "--again --uncorrected":
-        seller.send(options, 3)
-        assert pending(seller) == ["C"]
-
-
-def test_a_new_journal_goes_on_looking_after_it_has_repeated_some_trades(pair):
-    seller, _ = pair
-    sell(*pair, "first", 1)
-    sell(*pair, "A")
-    seller.send()
-    for name in ".journal", "A.xml":
-        (seller.inbox / name).unlink()
-    seller.send(status=3)
-    sell(*pair, "A")
-    sell(*pair, "B", cash=89, link="A")
-    seller.send(status=3)
-    assert pending(seller) == ["A", "first"]
 
 
 def test_identical_trades_on_two_accounts_are_not_cancelled_crosswise(pair):
@@ -282,18 +220,3 @@ def test_identical_trades_on_two_accounts_are_not_cancelled_crosswise(pair):
     seller.desk.run(f"waive {ids['second'].hex()} --member {buyer.member}")
     seller.cancel("first", "DELI")
     assert 'the identical trade "second"' in seller.desk.complaint(seller.sending, 3)
-
-
-def test_one_validator_cannot_hide_a_match_from_a_new_journal(desk, pair):
-    def lie(_, truth):
-        return re.sub(rb'"notices":\d+', b'"notices":0', truth)
-
-    seller = Sale(*pair).seller
-    sell(*pair, "B", cash=89, link="A")
-    (seller.inbox / ".journal").unlink()
-    with relay_before(desk, 0, lie):
-        try:
-            results = seller.send("--validator 0", 3)
-        finally:
-            edit_the_addresses(desk, lambda listed: listed[0].update(api=desk.network.urls[0]))
-    assert results == {"A": "duplicate_instruction", "B": "refused"}

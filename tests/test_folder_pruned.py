@@ -8,9 +8,8 @@ from desk import ISSUER, open_desk
 from devnet import eventually
 from exports import snapshot
 from folders import offices, pending, sell
-from iso import APPLE, TODAY
+from iso import APPLE
 from readers import Postgres
-from test_folder_corrections import Sale
 from test_partial_exports import Books, Market
 
 TIGHT = dict(snapshot_period_ms=1_000, snapshot_min_mib=0, retention_mib=1, min_results_ms=0)
@@ -36,8 +35,6 @@ def test_a_folder_and_its_advices_go_on_after_an_epoch_has_ended_and_been_pruned
         seller, _ = pair = offices(desk, 1, 2)
         sell(*pair, "A")
         seller.send()
-        owing, paid = Sale(*offices(desk, 5, 6)), Sale(*offices(desk, 7, 8))
-        paid.do("settle")
         market = Market(desk, 3, 4)
         begun = market.trade("BEGUN", 1_000)
         market.settle(begun, 600)
@@ -66,16 +63,6 @@ def test_a_folder_and_its_advices_go_on_after_an_epoch_has_ended_and_been_pruned
         sell(*others, "C")
         sell(*others, "D", cash=91, link="C")
         assert newcomer.send(status=3) == {"C": "refused", "D": "pending"}
-
-        for sale, result in (owing, "duplicate_instruction"), (paid, "refused"):
-            (sale.seller.inbox / ".journal").unlink()
-            sell(sale.seller, sale.buyer, "B", cash=89, link="A")
-            assert sale.seller.send(status=3) == {"A": result, "B": "refused"}
-        assert "is not sent" not in desk.complaint(paid.seller.sending, 3)
-        for file in ".journal", "B.xml":
-            (paid.seller.inbox / file).unlink()
-        sell(paid.seller, paid.buyer, "twin", day=TODAY, file="0")
-        assert paid.seller.send(status=3) == {"0": "duplicate_instruction", "A": "refused"}
 
         restart(desk, {"retention_mib": 10_000})
         file = snapshot(desk)

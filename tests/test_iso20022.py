@@ -56,7 +56,11 @@ def remaining(office: Office) -> list[int]:
 
 
 def test_the_samples_are_messages_of_the_standard():
-    assert [iso.read(it)[0] for it in sorted(iso.SAMPLES.iterdir())] == ["sese.020", "sese.023"]
+    assert [iso.read(it)[0] for it in sorted(iso.SAMPLES.iterdir())] == [
+        "sese.020",
+        "sese.023",
+        "sese.030",
+    ]
 
 
 def test_two_folders_without_a_common_id_match_and_settle_in_parts_under_keys_in_a_token(
@@ -110,8 +114,9 @@ def test_two_folders_without_a_common_id_match_and_settle_in_parts_under_keys_in
     shutil.copy(seller.inbox / "D.xml", seller.inbox / "copy.xml")
     assert seller.send() == {"D": "settled", "copy": "settled"}
     (seller.inbox / ".journal").unlink()
-    for option in ("", "--again"):
-        assert set(seller.send(option, status=3).values()) == {"duplicate_instruction"}
+    assert set(seller.send(status=6).values()) == {"unknown"}
+    desk.run(f"recover {seller.inbox}")
+    assert seller.send("--again") == {"D": "settled", "copy": "settled"}
     assert seller.news() == []
     assert desk.holdings(seller.account) == {t.CASH: 420_000_01}
     assert desk.holdings(buyer.account) == {assets[APPLE]: 1_000}
@@ -229,11 +234,11 @@ def test_the_second_side_takes_the_firsts_amount_only_within_its_tolerance(desk,
 def test_a_bad_message_is_rejected_alone_and_a_members_text_stays_text(desk, offices):
     seller, buyer = offices(16, 17)
     markup = "</TxId>&amp;<!--\"']]>"
-    hold = {"<SctiesTxTp>": "<HldInd><Ind>true</Ind></HldInd><SctiesTxTp>"}
+    urgent = {"<SctiesTxTp>": "<Prty><Nmrc>0001</Nmrc></Prty><SctiesTxTp>"}
     seller.instruct("cents", "DELI", buyer, 1, "1.001")
     seller.instruct("digit", "DELI", buyer, 1, 1, isin="US0378331006")
     seller.instruct("dtd", "DELI", buyer, 1, 1, changes={"<Document": "<!DOCTYPE a []><Document"})
-    seller.instruct("held", "DELI", buyer, 1, 1, changes=hold)
+    seller.instruct("hurried", "DELI", buyer, 1, 1, changes=urgent)
     seller.instruct("stranger", "DELI", buyer, 1, 1, changes={"member-17": "&lt;é\n" * 99})
     for name in ("unlisted", "withdrawn"):
         seller.instruct(name, "DELI", buyer, 1, 1, isin=SHELL)
@@ -243,7 +248,7 @@ def test_a_bad_message_is_rejected_alone_and_a_members_text_stays_text(desk, off
         "cents: rjctd DMON",
         "digit: rjctd DSEC",
         "dtd: rjctd OTHR",
-        "held: rjctd OTHR",
+        "hurried: rjctd OTHR",
         "stranger: rjctd ICAG",
         "unlisted: rjctd DSEC",
         "withdrawn: rjctd DSEC",
@@ -271,7 +276,9 @@ def test_again_does_not_double_a_trade_that_was_sent_anew_after_its_rejection(de
 
     # The one that is refused uses up no number, so a further such trade still matches.
     seller.instruct("A3", "DELI", buyer, 1, 1)
-    assert seller.send(desk.key(29), status=3)["A3"] == "unauthorized"
+    desk.run(f"upkeep freeze {seller.account}")
+    assert seller.send(status=3)["A3"] == "frozen"
+    desk.run(f"upkeep unfreeze {seller.account}")
     seller.send("--again", status=3)
     for reference in ("X", "Y"):
         buyer.instruct(reference, "RECE", seller, 1, 1)
@@ -422,7 +429,13 @@ def test_many_envelopes_in_doubt_are_each_replaced_in_its_place_once_it_has_expi
             seller.instruct(
                 name, "DELI", buyer, 1, 9, day=NEXT_WEEK if result == "pending" else "2999-01-01"
             )
-        assert set(seller.send("--key stranger.key", status=6).values()) == {"unknown"}
+        aside = seller.inbox.rename(seller.inbox.with_name("aside"))
+        seller.inbox.mkdir()
+        (aside / "S0.xml").rename(seller.inbox / "S0.xml")
+        desk.run(seller.sending, [0, 3])
+        shutil.copytree(aside, seller.inbox, dirs_exist_ok=True)
+        results = seller.send("--key stranger.key", status=6)
+        assert "unknown" in results.values() and "pending" not in list(results.values())[1:]
         horizon = in_seconds(8)
         eventually(lambda: client.account(0).proof.checkpoint.time > horizon)
         journal = seller.inbox / ".journal"

@@ -1,60 +1,23 @@
-"""A folder whose journal is lost, or is an old copy, signs nothing for a trade that is in doubt."""
+"""A folder whose journal is lost, old or copied stops until it is whole."""
 
-import datetime
+import copy
 import shutil
-import subprocess
 
 import pytest
 
 import tallyrun as t
-from desk import ISSUER, Desk
-from devnet import ROOT, Devnet, eventually
-from folders import freeze, lose_the_note, marks, match, pending, rejected, sell
-from iso import APPLE, NEXT_WEEK, TODAY, Office
-from known_issue import KnownIssue
+from devnet import eventually
+from folders import (
+    DAY_MS,
+    MIDNIGHT,
+    Folder,
+    move_the_trade_date,
+    pending,
+    rejected,
+    sell,
+)
+from iso import NEXT_WEEK
 from test_folder_corrections import Sale, desk, pair  # noqa: F401
-from test_old_journals import old_release  # noqa: F401
-
-DAY_MS = 86_400_000
-MIDNIGHT = (datetime.date.fromisoformat(TODAY) - datetime.date(1970, 1, 1)).days * DAY_MS
-
-
-class Folder:
-    """Its journal is later lost, or put back as it was after its first run."""
-
-    def __init__(self, offices, is_copied):
-        self.seller, self.buyer = self.pair = offices
-        self.desk, self.journal = self.seller.desk, self.seller.inbox / ".journal"
-        self.copy = b""
-        if is_copied:
-            self.sell("early", 1, 1)
-            self.seller.send()
-            self.seller.cancel("early", "DELI")
-            self.seller.send()
-            self.archive("early", "cancel-early")
-            self.copy = self.journal.read_bytes()
-
-    def sell(self, *terms, **options):
-        sell(*self.pair, *terms, **options)
-
-    def archive(self, *files):
-        for file in files:
-            (self.seller.inbox / f"{file}.xml").unlink()
-
-    def forget(self, keeps_the_note=False):
-        self.journal.write_bytes(self.copy)
-        if not keeps_the_note:
-            lose_the_note(self.seller)
-
-    def refusals(self, options=""):
-        return self.desk.complaint(f"{self.seller.sending} {options}", 3)
-
-    def expect(self, *references):
-        eventually(lambda: pending(self.seller) == list(references))
-
-    def match(self):
-        sides = self.desk.client.pending_sides(self.seller.member)
-        return {side.reference: match(side, self.buyer).hex() for side in sides}
 
 
 @pytest.fixture(params=["lost", "old"])
@@ -62,297 +25,227 @@ def folder(request, pair):  # noqa: F811
     return Folder(pair, request.param == "old")
 
 
+@pytest.fixture
+def fresh(pair):  # noqa: F811
+    return Folder(pair)
+
+
+def lose_and_recover(folder):
+    folder.forget()
+    folder.recover()
+
+
 def test_no_correction_goes_beside_an_archived_original(folder):
     folder.sell("A")
     folder.seller.send()
     folder.archive("A")
-    folder.forget()
     folder.sell("B", 11, link="A")
+    lose_and_recover(folder)
     for options in "", "--again --uncorrected":
-        assert "cancel that by hand" in folder.refusals(options)
-    folder.expect("A")
+        assert 'would not replace "A"' in folder.refusals(options)
+    assert ("sese.024", "B") in rejected(folder.seller)
+    folder.seller.cancel("A", "DELI")
+    assert folder.seller.send("--again") == {"B": "pending", "cancel-A": "done"}
 
 
 def test_no_original_goes_beside_an_archived_correction(folder):
-    freeze(folder.seller)
-    folder.sell("A")
-    folder.seller.send(status=3)
-    freeze(folder.seller, False)
+    folder.reject("A")
     folder.sell("B", 11, link="A")
     folder.seller.send(status=3)
     folder.archive("B")
-    folder.forget()
-    for options in "", "--again":
-        assert 'such as "B"' in folder.refusals(options)
-    folder.sell("later", 5, 5)
-    assert folder.seller.send(status=3) == {"A": "refused", "later": "pending"}
+    lose_and_recover(folder)
+    assert 'a file for "B" has a newer' in folder.refusals("--again --uncorrected")
+    folder.expect("B")
 
 
-@pytest.mark.parametrize("mistake", ["key", "names"])
-def test_doubt_outlasts_a_first_run_that_fails_otherwise(folder, mistake, tmp_path):
-    seller = Sale(*folder.pair).seller
-    folder.forget()
-    (tmp_path / "names.csv").write_text("kind,name,ledger\naccount,OTHER,1\n")
-    seller.send(folder.desk.key(0) if mistake == "key" else f"--names {tmp_path}/names.csv", 3)
-    seller.cancel("A", "DELI")
-    folder.sell("B", cash=89, link="A")
-    for options in "", "--again", "--again --uncorrected":
-        assert seller.send(options, 3)["B"] == "refused"
-
-
-@pytest.mark.parametrize("was_sent", [True, False])
-def test_an_archived_file_is_advised_as_unsent_only_if_the_ledger_lacks_it(pair, was_sent):  # noqa: F811
-    folder = Folder(pair, False)
-    folder.sell("A")
-    folder.desk.key(1)
-    folder.desk.run(f"{folder.seller.sending} --reader 1.key --key missing.key", [1])
-    folder.copy = folder.journal.read_bytes()
-    if was_sent:
-        folder.seller.send()
-        shutil.rmtree(folder.seller.outbox)
-    folder.archive("A")
-    folder.forget()
-    notes = folder.refusals()
-    assert rejected(folder.seller) == (set() if was_sent else {("sese.024", "A")})
-    assert ("do not send it anew" in notes) == was_sent
-
-
-def test_a_new_identical_trade_is_not_taken_for_an_old_one(folder):
+def test_a_new_identical_trade_gets_the_next_number(folder):
     folder.sell("T9")
     folder.seller.send()
-    folder.forget()
     folder.sell("T10")
-    for options, result in ("", "refused"), ("--again --uncorrected", "pending"):
-        assert folder.seller.send(options, 3) == {"T9": "duplicate_instruction", "T10": result}
-    folder.expect("T10", "T9")
+    lose_and_recover(folder)
+    assert folder.seller.send() == {"T9": "pending", "T10": "pending"}
     folder.seller.cancel("T10", "DELI")
-    folder.seller.send(status=3)
+    folder.seller.send()
     folder.expect("T9")
 
 
-def test_identical_trades_are_not_cancelled_crosswise(folder):
-    seller = folder.seller
-    for reference in "AB":
-        folder.sell(reference)
-    seller.send()
-    folder.forget()
-    seller.send(status=3)
-    folder.sell("C")
-    assert seller.send(status=3)["C"] == "pending"
-    folder.expect("A", "B", "C")
-    folder.desk.run(f"waive {folder.match()['B']} --member {folder.buyer.member}")
-    for reference in "AC":
-        seller.cancel(reference, "DELI")
-    assert folder.refusals().count('the identical trade "B"') == 2
-    seller.cancel("B", "DELI")
-    assert "cancel it by hand" in folder.refusals()
-    assert set(marks(seller).values()) == {t.Mark.NONE}
-
-
-def test_a_message_of_an_unknown_member_holds_up_no_other(pair, tmp_path):  # noqa: F811
-    seller, buyer = pair
-    (tmp_path / "names.csv").write_text("kind,name,ledger\nparty,NOBODY,99999\n")
-    own = "<DlvrgSttlmPties><Pty1><Id><NmAndAdr><Nm>NOBODY</Nm></NmAndAdr></Id></Pty1>"
-    changes = {"<RcvgSttlmPties>": f"{own}</DlvrgSttlmPties><RcvgSttlmPties>"}
-    seller.instruct("stray", "DELI", buyer, 1, 1, changes=changes)
-    sell(*pair, "A")
-    options = f"--names {tmp_path}/names.csv {seller.desk.key(seller.member)}"
-    assert seller.send(options, 3)["A"] == "pending"
-
-
-def test_an_old_journal_does_not_repeat_a_withdrawn_request(pair):  # noqa: F811
-    folder, sale = Folder(pair, False), Sale(*pair)
-    folder.copy = folder.journal.read_bytes()
-    sale.do("ask")
-    sale.do("withdraw")
-    folder.forget()
-    for options in "", "--again":
-        assert "has been withdrawn" in folder.refusals(options)
-    folder.seller.cancel("A", "DELI", file="second")
-    assert folder.seller.send(status=3)["second"] == "pending"
-
-
-@pytest.mark.parametrize(
-    "before",
-    [
-        "ask withdraw",
-        "stop",
-        "",
-        pytest.param("ask", marks=pytest.mark.xfail(strict=True, raises=KnownIssue, reason="FI96")),
-    ],
-)
-def test_nor_does_it_repeat_a_later_request(pair, before):  # noqa: F811
-    folder, sale = Folder(pair, False), Sale(*pair)
+@pytest.mark.parametrize("before", ["ask withdraw", "stop", "ask", ""])
+def test_a_withdrawn_request_is_not_repeated(fresh, before):
+    sale = Sale(*fresh.pair)
     for step in before.split():
         sale.do(step)
-    if not before:
-        folder.seller.cancel("A", "RECE")
-        folder.seller.send(status=3)
-        folder.archive("cancel-A")
-    folder.copy = folder.journal.read_bytes()
-    folder.seller.cancel("A", "DELI", file="request")
-    folder.seller.send()
+    fresh.back_up()
+    fresh.seller.cancel("A", "DELI", file="request")
+    fresh.seller.send()
     sale.do("withdraw")
     sale.do("grant")
-    folder.forget()
-    results = folder.seller.send(status=0 if before == "ask" else 3)
-    if results["request"] == "done":
-        raise KnownIssue("a withdrawn request has ended the trade")
-    assert results == {**results, "A": "due", "request": "refused"}
+    lose_and_recover(fresh)
+    results = fresh.seller.send("--again")
+    assert (results["A"], results["request"]) == ("due", "withdrawn")
+    fresh.seller.cancel("A", "DELI", file="another")
+    assert fresh.seller.send()["another"] == "done"
 
 
-def test_on_the_same_machine_no_request_is_repeated_that_had_left_no_notice(pair):  # noqa: F811
-    folder, sale = Folder(pair, False), Sale(*pair)
-    sale.do("ask")
-    folder.copy = folder.journal.read_bytes()
-    folder.seller.cancel("A", "DELI", file="request")
-    folder.seller.send()
-    sale.do("withdraw")
-    sale.do("grant")
-    folder.forget(keeps_the_note=True)
-    for options in "", "--again":
-        assert "has been withdrawn" in folder.refusals(options)
-    folder.seller.cancel("A", "DELI", file="third")
-    assert folder.seller.send(status=3)["third"] == "done"
+def test_the_txid_of_a_settled_trade_is_not_accepted_with_another_trade_date(fresh):
+    Sale(*fresh.pair).do("settle")
+    move_the_trade_date(fresh.seller, "A", -1)
+    lose_and_recover(fresh)
+    assert "an instruction with other terms has had it" in fresh.refusals("--again --uncorrected")
+    assert pending(fresh.seller) == []
 
 
-def test_another_amount_is_a_repeat_only_within_the_tolerance(folder):
-    folder.sell("A", common_id="X")
-    folder.seller.send()
-    for cash, result in (9_000, "refused"), (91, "duplicate_instruction"):
-        folder.forget()
-        folder.sell("A", cash=cash, common_id="X")
-        assert folder.seller.send("--tolerance USD=1", 3) == {"A": result}
-
-
-def test_a_foreign_side_does_not_use_up_its_counterpartys_number(folder):
+def test_a_side_from_elsewhere_holds_up_no_file(folder):
     seller, buyer = folder.pair
-    folder.sell("S")
-    seller.send()
-    folder.forget()
-    seller.send(status=3)
-    buyer.inbox = seller.inbox
-    buyer.instruct("P", "RECE", seller, 10, 90, day=NEXT_WEEK)
-    assert seller.send(status=3)["P"] == "matched"
-
-
-def move_the_trade_date(office, file, days):
-    path, element = office.inbox / f"{file}.xml", ">{}</Dt></Dt></TradDt>"
-    day = datetime.date.fromisoformat(TODAY) + datetime.timedelta(days)
-    path.write_text(path.read_text().replace(element.format(TODAY), element.format(day)))
-
-
-def test_no_instruction_goes_before_the_eve_of_its_trade_date(pair):  # noqa: F811
-    seller, _ = pair
-    for reference, days in ("near", 1), ("far", 3):
-        sell(*pair, reference)
-        move_the_trade_date(seller, reference, days)
-    assert seller.send(status=3) == {"near": "pending", "far": "refused"}
-
-
-def test_a_live_txid_is_not_sent_again_with_another_trade_date(folder):
-    folder.sell("A")
-    move_the_trade_date(folder.seller, "A", -1)
-    folder.seller.send()
-    folder.forget()
-    folder.sell("A")
-    assert 'such as "A"' in folder.refusals()
-    assert folder.seller.send("--again --uncorrected") == {"A": "pending"}
-
-
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="FI81")
-def test_nor_is_one_that_has_settled(pair):  # noqa: F811
-    folder = Folder(pair, False)
-    Sale(*pair).do("settle")
-    folder.forget()
-    move_the_trade_date(folder.seller, "A", -1)
-    if folder.seller.send() == {"A": "pending"}:
-        raise KnownIssue("the TxId is accepted twice")
-
-
-def test_an_amendment_by_hand_holds_up_no_file(pair):  # noqa: F811
-    seller, buyer = pair
-    for revision in 0, 1:
-        seller.desk.run(
-            f"instruct deliver {5 + revision} {APPLE} --cash 9 --settle-on {NEXT_WEEK}"
-            f" --account {seller.account} --counterparty {buyer.member}"
-            f" --trade X@{MIDNIGHT + 7 * DAY_MS} --revision {revision}"
-        )
-    sell(*pair, "N")
-    assert seller.send() == {"N": "pending"}
-
-
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="FI83")
-def test_nor_does_a_side_with_the_validity_of_a_message(pair):  # noqa: F811
-    seller, buyer = pair
     date = MIDNIGHT + 7 * DAY_MS
     terms = 5, 1, 0, f"X@{date}", date + 28 * DAY_MS
     side = t.Instruction(seller.member, t.Side.DELIVER, seller.account, buyer.member, *terms)
     seller.desk.send([side.dated(date)], seller.member)
-    sell(*pair, "N")
-    if "that this journal lacks" in seller.desk.complaint(seller.sending, 3):
-        raise KnownIssue("an unrelated file is refused")
+    folder.sell("N")
+    assert seller.send() == {"N": "pending"}
 
 
-def test_a_rejected_file_is_not_sent_because_the_journal_is_lost(folder):
-    freeze(folder.seller)
-    folder.sell("A")
+def test_a_rejected_file_is_not_sent_as_new(folder):
+    folder.reject("A")
+    lose_and_recover(folder)
+    assert folder.seller.send(status=3) == {"A": "frozen"}
+    assert folder.seller.send("--again") == {"A": "pending"}
+
+
+def test_nor_is_one_that_was_refused_in_a_run_that_sent_nothing(folder):
+    folder.sell("A", isin="GB00B03MLX29")
     folder.seller.send(status=3)
-    freeze(folder.seller, False)
-    folder.forget(keeps_the_note=True)
-    folder.sell("N", 5, 5, common_id="N")
-    assert "rejected in a run that this journal lacks" in folder.refusals()
-    folder.expect("N")
-    assert folder.seller.send("--again") == {"A": "pending", "N": "pending"}
+    lose_and_recover(folder)
+    assert "--again says why" in folder.refusals()
+    assert "ISIN" in folder.refusals("--again")
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="FI95")
-def test_nor_because_the_users_home_is_lost_with_it(pair):  # noqa: F811
-    folder = Folder(pair, False)
-    freeze(folder.seller)
-    folder.sell("A")
-    folder.seller.send(status=3)
-    freeze(folder.seller, False)
-    folder.forget()
-    if folder.seller.send() == {"A": "pending"}:
-        raise KnownIssue("a file that was advised as rejected is live")
+def test_a_refusal_is_advised_only_once_its_turn_has_run_and_then_once(folder):
+    seller = folder.seller
+    folder.sell("A", isin="GB00B03MLX29")
+    other_key = folder.desk.key(folder.buyer.member)
+    assert "unauthorized" in folder.desk.run(f"{seller.sending} {other_key}", [1, 3, 6])
+    assert rejected(seller) == set()
+    seller.send(status=3)
+    folder.sell("B", isin="GB00B03MLX29")
+    lose_and_recover(folder)
+    seller.send(status=3)
+    assert rejected(seller) == {("sese.024", "A"), ("sese.024", "B")}
+    assert len(list(seller.outbox.glob("*.xml"))) == 2
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="FI98")
-def test_an_old_journal_answers_what_it_refuses(pair):  # noqa: F811
-    folder = Folder(pair, True)
-    folder.sell("A")
-    folder.seller.send()
-    folder.archive("A")
-    folder.forget()
-    folder.sell("B", 11, link="A")
-    assert folder.seller.send(status=3) == {"B": "refused"}
-    if ("sese.024", "B") not in rejected(folder.seller):
-        raise KnownIssue("the refusal is in the results, but not in --out")
+def test_another_machine_advises_no_rejection_of_a_txid_that_was_mended_since(fresh):
+    fresh.sell("A", isin="GB00B03MLX29")
+    fresh.seller.send(status=3)
+    fresh.sell("A")
+    fresh.seller.send()
+    shutil.rmtree(fresh.seller.outbox)
+    lose_and_recover(fresh)
+    assert (fresh.seller.send(), rejected(fresh.seller)) == ({"A": "pending"}, set())
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="FI88")
-def test_what_the_last_release_sent_days_ahead_is_found(old_release, tmp_path, monkeypatch):  # noqa: F811
-    clock, source = tmp_path / "clock.so", ROOT / "tests/old-network/clock.c"
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", clock, source, "-ldl"], check=True)
-    monkeypatch.setenv("LD_PRELOAD", str(clock))
-    monkeypatch.setenv("CLOCK_SHIFT_S", str(-3 * 86_400))
-    options = tmp_path / "net", "--validators", "1", "--accounts", "300", "--no-settler"
-    with Devnet(*options) as network:
-        past = Desk(network, None)
-        past.run(f"upkeep create-asset {APPLE} --issuer {ISSUER}")
-        seller, buyer = Office(past, 1, 1), Office(past, 2, 2)
-        sell(seller, buyer, "A")
-        buyer.instruct("P", "RECE", seller, 10, 90, day=NEXT_WEEK)
-        with old_release():
-            seller.send()
-            assert buyer.send() == {"P": "matched"}
-    monkeypatch.setenv("CLOCK_SHIFT_S", "0")
-    for file in tmp_path.glob("net/**/CLOCK"):
-        file.unlink()
-    past.run("confirm --config validator-0/config.toml")
-    with Devnet(*options):
-        (seller.inbox / ".journal").unlink()
-        sell(seller, buyer, "B", 11, link="A")
-        if seller.send(status=3)["B"] == "pending":
-            raise KnownIssue("a correction is live beside its matched original")
+def test_a_folder_of_two_members_says_whose_series_it_has(fresh):
+    seller, buyer = fresh.pair
+    buyer.inbox = seller.inbox
+    fresh.sell("S")
+    buyer.instruct("P", "RECE", seller, 10, 90, day=NEXT_WEEK)
+    assert "--party" in fresh.desk.complaint(seller.sending)
+    assert seller.send(fresh.desk.key(seller.member), 3) == {"P": "unauthorized", "S": "pending"}
+    assert seller.send("--again") == {"P": "matched", "S": "matched"}
+
+
+def test_notes_have_neither_names_of_files_nor_reasons(fresh):
+    fresh.sell("A", isin="GB00B03MLX29", file="private-name")
+    fresh.seller.send(status=3)
+    assert b"private-name" in fresh.journal.read_bytes()
+    lose_and_recover(fresh)
+    for words in b"private-name", b"ISIN":
+        assert words not in fresh.journal.read_bytes()
+        assert words.hex() not in fresh.journal.read_text()
+
+
+def test_no_instruction_goes_before_the_eve_of_its_trade_date(fresh):
+    for reference, days in ("near", 1), ("far", 3):
+        fresh.sell(reference)
+        move_the_trade_date(fresh.seller, reference, days)
+    assert fresh.seller.send(status=3) == {"near": "pending", "far": "refused"}
+
+
+def copy_of(office, name):
+    other = copy.copy(office)
+    other.inbox, other.outbox = (
+        path.with_name(f"{path.name}-{name}") for path in (office.inbox, office.outbox)
+    )
+    shutil.copytree(office.inbox, other.inbox)
+    return other
+
+
+def test_copies_that_run_at_once_send_each_of_identical_trades_once(folder):
+    references = sorted(f"T{number}" for number in range(40))
+    for reference in references:
+        folder.sell(reference)
+    copies = [copy_of(folder.seller, name) for name in "abc"]
+    # So each would give the trades other numbers.
+    for nth, office in enumerate(copies):
+        (office.inbox / f"T{nth}.xml").unlink()
+    runs = [folder.desk.start(office.sending) for office in copies]
+    assert {run.wait() for run in runs} == {0, 6}
+    for office in copies:
+        folder.desk.run(f"recover {office.inbox}")
+        assert set(office.send().values()) == {"pending"}
+    folder.expect(*references)
+
+
+def test_a_second_folder_names_its_series_on_every_run(fresh):
+    second = copy_of(fresh.seller, "second")
+    fresh.sell("A")
+    fresh.seller.send()
+    sell(second, fresh.buyer, "B", 5)
+    assert second.send(status=6) == {"B": "unknown"}
+    assert second.send("--series bonds") == {"B": "pending"}
+    assert "give --series bonds" in fresh.desk.complaint(second.sending, 6)
+    assert fresh.seller.send() == {"A": "pending"}
+
+
+def test_a_folder_that_begins_afresh_holds_back_what_may_be_old(fresh):
+    seller = fresh.seller
+    for reference in "live", "broken":
+        fresh.sell(reference)
+        move_the_trade_date(seller, reference, -1)
+    seller.send()
+    fresh.forget()
+    fresh.sell("broken", 0)
+    fresh.sell("new", 5)
+    move_the_trade_date(seller, "broken", -1)
+    seller.cancel("gone", "DELI")
+    held = dict.fromkeys(["live", "broken", "cancel-gone"], "held_back")
+    for options in "--new", "--again":
+        assert seller.send(options, 3) == {**held, "new": "pending"}
+    lose_and_recover(fresh)
+    fresh.sell("late", 6)
+    move_the_trade_date(seller, "late", -1)
+    assert seller.send(status=3) == {**held, "new": "pending", "late": "held_back"}
+    assert rejected(seller) == set()
+
+    fresh.archive(*held)
+    assert seller.send("--again --uncorrected") == {"new": "pending", "late": "pending"}
+    seller.cancel("late", "DELI")
+    assert seller.send()["cancel-late"] == "done"
+    fresh.expect("broken", "live", "new")
+
+
+# The second says that it begins afresh, and sets no fence.
+@pytest.mark.parametrize("note", [b"spoilt", bytes([1, 2, 0, 0, 0])])
+def test_a_turn_that_no_folder_has_sent_stops_the_folder_until_it_begins_afresh(fresh, note):
+    seller, client = fresh.seller, fresh.desk.client
+    fresh.sell("A")
+    seller.send()
+    head = eventually(
+        lambda: (it := client.series(seller.member, "iso").series).turns == 2 and it.head
+    )
+    fresh.desk.send([t.Turn(seller.member, "iso", head, note)], seller.member)
+    fresh.sell("B", 5)
+    fresh.recover()
+    fresh.stops("no folder has sent")
+    assert seller.send("--new", 3) == dict.fromkeys("AB", "held_back")
+    fresh.archive("A")
+    assert seller.send("--again --uncorrected") == {"B": "pending"}

@@ -10,7 +10,7 @@ import desk as desks
 import tallyrun as t
 from desk import ISSUER, Desk, in_seconds
 from devnet import ROOT, eventually
-from folders import freeze, marks, match, offices, pending, sell, signed
+from folders import freeze, marks, match, offices, pending, raise_the_protocol, sell, signed
 from iso import APPLE
 from tallyrun._hashing import digest
 
@@ -30,6 +30,11 @@ def old_release(monkeypatch):
             yield
 
     return old_release
+
+
+@pytest.fixture
+def first_protocol():
+    return 2
 
 
 @pytest.fixture
@@ -77,6 +82,7 @@ def test_a_finished_folder_sends_nothing_and_its_doubles_can_each_be_cancelled(o
         waive = f"waive {match(side, buyer).hex()} --member 1"
         seller.cancel("amendment", "DELI")
         results = seller.send(status=3)
+    raise_the_protocol(desk)
     before, answers = signed(seller.inbox / ".journal"), set(seller.outbox.iterdir())
     assert seller.send(status=3) == results
     assert set(seller.outbox.iterdir()) == answers
@@ -150,6 +156,7 @@ def test_a_folder_whose_first_envelope_has_expired_before_others_in_doubt(old_re
             let_envelopes_expire(desk)
             desk.run(f"{seller.sending} --reader 1.key --key missing.key", [6])
         assert set(seller.send("--status", 6).values()) == {"unsent", "unknown"}
+    raise_the_protocol(desk)
     assert seller.send() == dict.fromkeys(references, "pending")
     assert pending(seller) == references
 

@@ -1,4 +1,5 @@
-//! A member's sese.023 or sese.020: any bytes, and the samples with pieces replaced or repeated.
+//! A member's sese.023, sese.020 or sese.030: any bytes, and the samples with pieces replaced or repeated. The same
+//! bytes are read as a folder's note.
 
 #![no_main]
 
@@ -6,12 +7,15 @@ use libfuzzer_sys::fuzz_target;
 use tallyrun_iso20022::{
     identifiers::is_isin,
     incoming::{Refusal, Request},
+    note::{Heading, Note},
     outgoing,
 };
+use tallyrun_protocol::codec;
 
-const SAMPLES: [&[u8]; 3] = [
+const SAMPLES: [&[u8]; 4] = [
     include_bytes!("../../crates/iso20022/samples/sese.023.xml"),
     include_bytes!("../../crates/iso20022/samples/sese.020.xml"),
+    include_bytes!("../../crates/iso20022/samples/sese.030.xml"),
     b" ",
 ];
 
@@ -29,7 +33,12 @@ fuzz_target!(|input: (u8, Vec<(u8, Result<u8, &[u8]>)>)| {
             Err(bytes) => bytes,
         };
     }
-    match Request::parse(&pieces.concat()) {
+    let bytes = pieces.concat();
+    if let Ok(note) = codec::decode::<Note>(&bytes) {
+        assert_eq!(codec::encode(&note), bytes);
+    }
+    codec::decode::<Heading>(&bytes).ok();
+    match Request::parse(&bytes) {
         Ok(Request::Instruct(instruction)) => {
             assert!(is_isin(&instruction.isin) && !instruction.counterparty_names.is_empty());
             let cash = instruction.payment.map(|payment| payment.amount);
@@ -42,10 +51,11 @@ fuzz_target!(|input: (u8, Vec<(u8, Result<u8, &[u8]>)>)| {
         Err(Refusal { subject: Some(subject), reason, .. }) => {
             let answer = String::from_utf8(outgoing::rejection(subject, &reason).bytes).unwrap();
             let answer = roxmltree::Document::parse(&answer).unwrap();
-            let reference = text_of(&answer, "AcctOwnrTxId").or(text_of(&answer, "CxlReqRef"));
+            let names = ["AcctOwnrTxId", "CxlReqRef", "ReqRef"];
+            let reference = names.into_iter().find_map(|name| text_of(&answer, name));
             assert_eq!(reference.unwrap(), subject.reference().as_str());
             assert!(text_of(&answer, "AddtlRsnInf").unwrap().chars().count() <= 210);
         }
-        Ok(Request::Cancel(_)) | Err(_) => {}
+        Ok(Request::Cancel(_) | Request::Hold(_)) | Err(_) => {}
     }
 });

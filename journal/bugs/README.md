@@ -429,23 +429,23 @@ The letters of these ids name the part that was being tested.
 | [FI72](fi72-new-twin-after-a-lost-journal.md) | after a lost journal, a new identical trade takes the old one's number | fixed |
 | [FI73](fi73-cancelled-by-hand.md) | the correction of a side that was cancelled by hand is refused | fixed |
 | [FI74](fi74-a-stop-overtakes-a-waiver.md) | A waiver lifts a stop that overtakes it | open |
-| [FI81](fi81-txid-with-another-trade-date.md) | After a lost journal, a `TxId` is accepted again with another trade date | fixed in part |
+| [FI81](fi81-txid-with-another-trade-date.md) | After a lost journal, a `TxId` is accepted again with another trade date | fixed |
 | [FI82](fi82-withdrawn-request-sent-again.md) | An old journal sends a withdrawn request again, and ends a wanted trade | fixed |
-| [FI83](fi83-instruction-from-elsewhere.md) | One instruction from elsewhere gets unrelated files rejected | fixed in part |
-| [FI84](fi84-open-trades-with-pruned-notices.md) | With pruned notices, an old journal ends or doubles an open trade | fixed in part |
+| [FI83](fi83-instruction-from-elsewhere.md) | One instruction from elsewhere gets unrelated files rejected | fixed |
+| [FI84](fi84-open-trades-with-pruned-notices.md) | With pruned notices, an old journal ends or doubles an open trade | fixed |
 | [FI85](fi85-pruning-overtakes-a-survey.md) | A folder's run fails if pruning overtakes its survey | fixed |
 | [FI87](fi87-both-members-in-one-folder.md) | After a lost journal, the two sides in one folder never match | fixed |
-| [FI88](fi88-sent-days-ahead.md) | After a lost journal, a trade that was sent days ahead is doubled | fixed in part |
-| [FI89](fi89-remedies-refused-after-pruning.md) | With pruned notices, remedies are refused although the journal is whole | open |
+| [FI88](fi88-sent-days-ahead.md) | After a lost journal, a trade that was sent days ahead is doubled | fixed |
+| [FI89](fi89-remedies-refused-after-pruning.md) | With pruned notices, remedies are refused although the journal is whole | fixed |
 | [FI90](fi90-neighbouring-journals-read-whole.md) | A new bulk file reads all of the journals of instructions beside it | fixed |
-| [FI91](fi91-settled-twin-sent-into-a-gap.md) | After a lost journal and pruning, a settled trade is instructed again | open |
+| [FI91](fi91-settled-twin-sent-into-a-gap.md) | After a lost journal and pruning, a settled trade is instructed again | fixed |
 | [FI92](fi92-another-amount-called-a-repeat.md) | After a lost journal, another amount passes for a repeat | fixed |
 | [FI93](fi93-a-home-that-has-gone.md) | A client takes a validator that has left for its home | fixed |
-| [FI94](fi94-copy-that-ends-in-an-envelope.md) | A journal's copy that ends in a pruned envelope stops its folder | open |
-| [FI95](fi95-rejected-file-sent-as-new.md) | After a lost journal, a rejected file is sent as new | fixed in part |
-| [FI96](fi96-request-without-a-trace.md) | An old journal repeats a withdrawn request that had changed nothing | fixed in part |
-| [FI97](fi97-sent-file-advised-as-unsent.md) | An old journal advises a live trade as rejected | fixed in part |
-| [FI98](fi98-old-journal-leaves-refusals-unanswered.md) | An old journal leaves its refusals unanswered | open |
+| [FI94](fi94-copy-that-ends-in-an-envelope.md) | A journal's copy that ends in a pruned envelope stops its folder | fixed |
+| [FI95](fi95-rejected-file-sent-as-new.md) | After a lost journal, a rejected file is sent as new | fixed |
+| [FI96](fi96-request-without-a-trace.md) | An old journal repeats a withdrawn request that had changed nothing | fixed |
+| [FI97](fi97-sent-file-advised-as-unsent.md) | An old journal advises a live trade as rejected | fixed |
+| [FI98](fi98-old-journal-leaves-refusals-unanswered.md) | An old journal leaves its refusals unanswered | fixed |
 | [A test](gap-closed-by-queued-frames.md) | A test of gaps failed by chance, because its validator had no gap | fixed |
 | [LE1](le1-price-forgotten.md) | a restarted settler forgot the price, and paid a gain before its loss | fixed |
 | [LE2](le2-ring-beside-an-older-fail.md) | a ring never settled beside an older fail that was owed onward | fixed |
@@ -616,7 +616,7 @@ The letters of these ids name the part that was being tested.
 | [FI112](fi112-note-opens-a-gap.md) | A folder's note had a settled trade instructed again | fixed |
 | [FI113](fi113-mended-date-doubles-a-trade.md) | A correction doubled a trade that had been mended to an earlier date | fixed |
 | [FI114](fi114-old-note-rejects-a-settled-trade.md) | An old note had a settled trade advised as rejected | fixed |
-| [FI115](fi115-mended-date-that-lies-ahead.md) | An old journal trusts a settlement date that has been mended since | open |
+| [FI115](fi115-mended-date-that-lies-ahead.md) | An old journal trusts a settlement date that has been mended since | fixed |
 | [FI116](fi116-one-validator-hid-a-part.md) | One validator hid a part from a confirmation | fixed |
 | [W2](w2-refused-correction.md) | A refused correction let its original go | fixed |
 | [W6](w6-ids-from-a-spreadsheet.md) | Ids that a spreadsheet had spoilt were signed | fixed |

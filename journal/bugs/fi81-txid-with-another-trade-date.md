@@ -1,6 +1,6 @@
 # FI81: After a lost journal, a `TxId` is accepted again with another trade date
 
-State: fixed in part
+State: fixed under protocol 3
 
 **Who found it.** The tester of [the rule for lost journals](../folder-rule.md#lost-and-old-journals).
 
@@ -10,6 +10,6 @@ State: fixed in part
 
 **Fix.** Such a side puts the trade in doubt until it has ended. `--again --uncorrected` overrules that.
 
-**What is open.** A side that has settled looks just like one of an earlier folder, and to refuse those would stop each member that reuses its `TxId`s. A side that matched over a day before the new trade date is not read at all.
+**What stayed open in 0.4.1.** A side that has settled looks just like one of an earlier folder, and to refuse those would stop each member that reuses its `TxId`s. A side that matched over a day before the new trade date is not read at all.
 
-**Test.** `test_a_live_txid_is_not_sent_again_with_another_trade_date` in `tests/test_lost_journals.py`. It fails without the fix. `test_nor_is_one_that_has_settled` is expected to fail.
+**Fix in 0.5.0.** [Folders send turns](../folders-on-turns.md), and a journal that lacks one stops until it is recovered. A `TxId` is refused with other terms for as long as its series lasts. `test_the_txid_of_a_settled_trade_is_not_accepted_with_another_trade_date` in `tests/test_lost_journals.py` shows it.

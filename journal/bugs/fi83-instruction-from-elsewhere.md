@@ -1,6 +1,6 @@
 # FI83: One instruction from elsewhere gets unrelated files rejected
 
-State: fixed in part
+State: fixed under protocol 3
 
 **Who found it.** The tester of [the rule for lost journals](../folder-rule.md#lost-and-old-journals).
 
@@ -10,7 +10,7 @@ State: fixed in part
 
 **Fix.** An amendment counts only if it lasts at least as long as a message's would.
 
-**What is open.** The ledger shows the others just as it shows a lost journal's sides. To ignore them would let an original go beside its archived correction. `--again --uncorrected` sends the files.
+**What stayed open in 0.4.1.** The ledger shows the others just as it shows a lost journal's sides. To ignore them would let an original go beside its archived correction. `--again --uncorrected` sends the files.
 
 | Option (on paper) | Why not |
 |---|---|
@@ -19,4 +19,4 @@ State: fixed in part
 | Take the journal for whole if it agrees with [the note](../folder-rule.md#the-note) | A restored machine has both old |
 | Have a folder mark its sides | The reference is the `TxId`, the other terms must match the counterparty's, and the sides of 0.4.0 have no mark |
 
-**Test.** `test_an_amendment_by_hand_holds_up_no_file` in `tests/test_lost_journals.py`. It fails without the fix. `test_nor_does_a_side_with_the_validity_of_a_message` is expected to fail.
+**Fix in 0.5.0.** [Folders send turns](../folders-on-turns.md), and a journal that lacks one stops until it is recovered. Nothing is guessed from other sides any more. `test_a_side_from_elsewhere_holds_up_no_file` in `tests/test_lost_journals.py` shows it.

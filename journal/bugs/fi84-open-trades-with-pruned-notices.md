@@ -1,6 +1,6 @@
 # FI84: With pruned notices, an old journal ends or doubles an open trade
 
-State: fixed in part
+State: fixed under protocol 3
 
 **Who found it.** The tester of [the rule for lost journals](../folder-rule.md#lost-and-old-journals).
 
@@ -10,6 +10,6 @@ State: fixed in part
 
 **Fix.** Every unknown obligation uses its number up, and puts the corrections of its trade date in doubt. `--again --uncorrected` overrules that.
 
-**What is open.** The withdrawn request, if [the note](../folder-rule.md#the-note) is lost too. An obligation keeps no earlier marks, so the only safe rule would refuse every request for a trade whose notices are pruned, with a whole journal too. Nor does a side that went into a net leave a `TxId`.
+**What stayed open in 0.4.1.** The withdrawn request, if [the note](../folder-rule.md#the-note) is lost too. An obligation keeps no earlier marks, so the only safe rule would refuse every request for a trade whose notices are pruned, with a whole journal too. Nor does a side that went into a net leave a `TxId`.
 
-**Test.** `no_correction_goes_beside_an_archived_one` and `a_new_twin_skips_the_number_of_an_open_trade` in `tests/test_pruned_journals.py` fail without the fix. `a_withdrawn_request_is_not_repeated` is expected to fail.
+**Fix in 0.5.0.** [Folders send turns](../folders-on-turns.md), and a journal that lacks one stops until it is recovered. The request is in the series. `a_withdrawn_request_is_not_repeated` in `tests/test_pruned_journals.py` shows it.

@@ -1,6 +1,6 @@
 # FI89: With pruned notices, remedies are refused although the journal is whole
 
-State: open
+State: fixed under protocol 3
 
 **Who found it.** The tester of [the rule for lost journals](../folder-rule.md#lost-and-old-journals).
 
@@ -18,4 +18,4 @@ Both halves were wrong. The bound trusts an old journal's settlement date, and [
 | Trust the journal if its rejection is later than the pruning | The trade may have settled under a lost journal, and its file have failed for another reason since |
 | Bound the time by the validators' oldest block | That has no proof, and a validator may have gaps. It needs a new read on which f+1 agree |
 
-**Test.** `test_what_fell_due_after_the_oldest_notice_can_be_corrected` in `tests/test_folder_surveys.py` and `a_rejected_instruction_can_be_corrected` in `tests/test_pruned_journals.py` are expected to fail. The tests that follow the first guard the next attempt.
+**Fix in 0.5.0.** [Folders send turns](../folders-on-turns.md), and a journal that lacks one stops until it is recovered. A whole journal needs no notices. `a_rejected_instruction_can_be_corrected` in `tests/test_pruned_journals.py` shows it.

@@ -1,6 +1,6 @@
 # FI94: A journal's copy that ends in a pruned envelope stops its folder
 
-State: open
+State: fixed under protocol 3
 
 **Who found it.** The tester of [the rule for lost journals](../folder-rule.md#lost-and-old-journals).
 
@@ -8,7 +8,7 @@ State: open
 
 **Cause.** A run first needs the fate of each signed envelope. That is probably [U8](u8-expiry-after-pruning.md).
 
-**Why it is open.** Two fixes were weighed, and the first was tried by cutting the envelope's line from the journal.
+**Why it stayed open in 0.4.1.** Two fixes were weighed, and the first was tried by cutting the envelope's line from the journal.
 
 | Option | Verdict |
 |---|---|
@@ -17,4 +17,4 @@ State: open
 
 The first needs a verdict by which f+1 validators say that they have pruned the fate. Until then, move the journal away, with the risks of a lost one.
 
-**Test.** `a_copy_that_ends_in_an_envelope_goes_on` in `tests/test_pruned_journals.py`, which is expected to fail.
+**Fix in 0.5.0.** [Folders send turns](../folders-on-turns.md), and a journal that lacks one stops until it is recovered. The head shows that the turn has run. `a_copy_that_ends_in_an_envelope_goes_on` in `tests/test_pruned_journals.py` shows it.

@@ -1,6 +1,6 @@
 # FI95: After a lost journal, a rejected file is sent as new
 
-State: fixed in part
+State: fixed under protocol 3
 
 **Who found it.** The developer of [the rule for lost journals](../folder-rule.md#lost-and-old-journals).
 
@@ -20,6 +20,6 @@ State: fixed in part
 
 **What it costs.** A new folder at the same path looks like one that has lost its journal. So a rejected file that is carried over to it needs `--again`, where 0.4.0 sent it. That refusal is the lesser harm.
 
-**What is open.** With pruned notices the note [is not heeded](fi112-note-opens-a-gap.md). It can be lost with the journal, and another user, machine or path has none. Nor has it what 0.4.0 rejected, or what a killed run did, until the next run. A folder with only such a file is then the same as a new one, so no rule can hold the file back.
+**What stayed open in 0.4.1.** With pruned notices the note [is not heeded](fi112-note-opens-a-gap.md). It can be lost with the journal, and another user, machine or path has none. Nor has it what 0.4.0 rejected, or what a killed run did, until the next run. A folder with only such a file is then the same as a new one, so no rule can hold the file back.
 
-**Test.** `test_a_rejected_file_is_not_sent_because_the_journal_is_lost` in `tests/test_lost_journals.py` fails without the fix. `test_nor_because_the_users_home_is_lost_with_it`, and `a_rejected_file_is_held_back` in `tests/test_pruned_journals.py`, are expected to fail.
+**Fix in 0.5.0.** [Folders send turns](../folders-on-turns.md), and a journal that lacks one stops until it is recovered. Refusals and failures are in the series. `test_a_rejected_file_is_not_sent_as_new` in `tests/test_lost_journals.py` and `a_rejected_file_is_held_back` in `tests/test_pruned_journals.py` show it.

@@ -1,6 +1,6 @@
 # FI96: An old journal repeats a withdrawn request that had changed nothing
 
-State: fixed in part
+State: fixed under protocol 3
 
 **Who found it.** The developer who mended [FI82](fi82-withdrawn-request-sent-again.md).
 
@@ -17,6 +17,6 @@ State: fixed in part
 
 **Fix.** [The note](../folder-rule.md#the-note) counts how often each file has marked its obligation. If the journal counts fewer and the mark is gone, the request is refused.
 
-**What is open.** If the note is lost or old too, folder, journal and notices are just as if the member had asked anew after withdrawing.
+**What stayed open in 0.4.1.** If the note is lost or old too, folder, journal and notices are just as if the member had asked anew after withdrawing.
 
-**Test.** `test_on_the_same_machine_no_request_is_repeated_that_had_left_no_notice` in `tests/test_lost_journals.py` fails without the fix. The case `ask` of `test_nor_does_it_repeat_a_later_request`, which loses the note, is expected to fail.
+**Fix in 0.5.0.** [Folders send turns](../folders-on-turns.md), and a journal that lacks one stops until it is recovered. Every request is in the series, whatever it changed. `test_a_withdrawn_request_is_not_repeated` in `tests/test_lost_journals.py` shows it.

@@ -1,6 +1,6 @@
 # FI97: An old journal advises a live trade as rejected
 
-State: fixed in part
+State: fixed under protocol 3
 
 **Who found it.** The developer who tried a fix of [FI94](fi94-copy-that-ends-in-an-envelope.md).
 
@@ -10,6 +10,6 @@ State: fixed in part
 
 **Fix.** They get a survey of their own. If the ledger has the `TxId`, the results say so, and no rejection is written.
 
-**What is open.** A trade that has settled, and whose notices are pruned, leaves no trace. To write no rejection then would leave a message unanswered with a whole journal too. A request to cancel is still answered as unsent.
+**What stayed open in 0.4.1.** A trade that has settled, and whose notices are pruned, leaves no trace. To write no rejection then would leave a message unanswered with a whole journal too. A request to cancel is still answered as unsent.
 
-**Test.** `test_an_archived_file_is_advised_as_unsent_only_if_the_ledger_lacks_it` in `tests/test_lost_journals.py` fails without the fix. `a_settled_trade_is_not_advised_as_unsent` in `tests/test_pruned_journals.py` is expected to fail.
+**Fix in 0.5.0.** [Folders send turns](../folders-on-turns.md), and a journal that lacks one stops until it is recovered. A decision counts only once its turn has run, so no row is dropped and then answered. `a_settled_trade_is_not_advised_as_unsent` in `tests/test_pruned_journals.py` shows it.

@@ -1,6 +1,6 @@
 # FI98: An old journal leaves its refusals unanswered
 
-State: open
+State: fixed under protocol 3
 
 **Who found it.** The developer who wrote the test of [FI97](fi97-sent-file-advised-as-unsent.md).
 
@@ -13,4 +13,4 @@ State: open
 | Go back to the journal's length, or to the first message that is newer than the last one told | If the latest journal is then put back after all, old rejections are written again, also of what has since been accepted. That invites a second trade |
 | Record each answer in `--out` | It is the right fix, but changes what 0.4.0 has stored there, and was not built |
 
-**Test.** `test_an_old_journal_answers_what_it_refuses` in `tests/test_lost_journals.py`, which is expected to fail.
+**Fix in 0.5.0.** [Folders send turns](../folders-on-turns.md), and a journal that lacks one stops until it is recovered. All copies have the same messages in the same order. `test_a_refusal_is_advised_only_once_its_turn_has_run_and_then_once` in `tests/test_lost_journals.py` shows it.

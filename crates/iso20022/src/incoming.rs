@@ -7,6 +7,7 @@ mod cancellation;
 mod fields;
 mod identity;
 mod instruction;
+mod modification;
 #[cfg(test)]
 mod tests;
 
@@ -14,12 +15,13 @@ use std::fmt::Display;
 
 use roxmltree::{Document, Node, ParsingOptions};
 use serde::{Deserialize, Serialize};
-use tallyrun_protocol::Reference;
+use tallyrun_protocol::{Reference, Timestamp};
 
 use self::fields::Fields;
 pub use self::{
     cancellation::{CancellationRequest, Details},
     instruction::{Payment, SettlementInstruction, When},
+    modification::HoldRequest,
 };
 
 /// A message with every element filled in is under a tenth of this.
@@ -33,14 +35,16 @@ const NAMESPACE: &str = "urn:iso:std:iso:20022:tech:xsd:";
 pub enum Request {
     Instruct(Box<SettlementInstruction>),
     Cancel(CancellationRequest),
+    Hold(HoldRequest),
 }
 
-/// What an answer is about: the instruction with this `TxId`, or the request to cancel it.
+/// What an answer is about: the instruction with this `TxId`, or a request to cancel it, or one to hold or release it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Subject {
     Instruction(Reference),
     Cancellation(Reference),
+    Modification(Reference),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -56,10 +60,11 @@ pub struct Refusal {
     /// If that much could be read.
     pub subject: Option<Subject>,
     /// The `TxId`s that it was meant to correct. Its own correction may name only it.
-    pub earlier: Vec<Reference>,
+    pub earlier: Box<[Reference]>,
     /// It names an instruction with a position, as a trade of its own would, or a correction by mistake. Or its links
     /// cannot all be read.
     pub has_unclear_link: bool,
+    pub trade_date: Option<Timestamp>,
     /// It ends before its last tag, so the rest may be yet to be written.
     pub is_cut_off: bool,
     pub reason: Reason,
@@ -77,7 +82,9 @@ impl Reason {
 
 impl Subject {
     pub fn reference(self) -> Reference {
-        let (Self::Instruction(reference) | Self::Cancellation(reference)) = self;
+        let (Self::Instruction(reference)
+        | Self::Cancellation(reference)
+        | Self::Modification(reference)) = self;
         reference
     }
 }
@@ -120,15 +127,18 @@ impl Request {
             "SctiesTxCxlReq" if version("sese.020.001.") >= Some(6) => {
                 Ok(Self::Cancel(CancellationRequest::read(Fields::of(body)?)?))
             }
+            "SctiesSttlmCondsModReq" if version("sese.030.001.") >= Some(8) => {
+                Ok(Self::Hold(HoldRequest::read(Fields::of(body)?)?))
+            }
             _ => Err(Reason::other(format!(
-                "it is a `{name:.40}`, and only sese.023.001.09, sese.020.001.06 and their later versions are taken"
+                "it is a `{name:.40}`, and only sese.023.001.09, sese.020.001.06, sese.030.001.08 and their later versions are taken"
             ))),
         }
     }
 
     pub fn cancellation(&self) -> Option<&CancellationRequest> {
         match self {
-            Self::Instruct(_) => None,
+            Self::Instruct(_) | Self::Hold(_) => None,
             Self::Cancel(request) => Some(request),
         }
     }
@@ -137,6 +147,7 @@ impl Request {
         match self {
             Self::Instruct(instruction) => Subject::Instruction(instruction.reference),
             Self::Cancel(request) => Subject::Cancellation(request.reference),
+            Self::Hold(request) => Subject::Modification(request.reference),
         }
     }
 }

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use tallyrun_client::Client;
 use tallyrun_export::Reading;
-use tallyrun_protocol::PartyId;
+use tallyrun_protocol::{PartyId, Reference};
 
 use self::statuses::Status;
 pub use self::{outbox::Outbox, statements::Period, xml::Message};
@@ -43,5 +43,19 @@ pub fn rejection(subject: Subject, Reason { code, text }: &Reason) -> Message {
     match subject {
         Subject::Instruction(reference) => statuses::rejection(reference, &status),
         Subject::Cancellation(reference) => cancellations::advice(reference, None, &status),
+        Subject::Modification(reference) => modification(reference, &status),
     }
+}
+
+/// The answer to a request to hold or release that the ledger has carried out.
+pub fn completion(reference: Reference) -> Message {
+    modification(reference, &Status::bare("Cmpltd"))
+}
+
+fn modification(reference: Reference, status: &Status) -> Message {
+    Message::new("sese.031.001.09", "SctiesSttlmCondModStsAdvc", |xml| {
+        // A sese.030 has no id of its own.
+        xml.reference("ReqRef", Some(reference));
+        status.write(xml, "PrcgSts");
+    })
 }

@@ -1,46 +1,51 @@
 //! `tallyrun submit FOLDER`: ISO 20022 messages, each instructed once.
 //!
-//! A folder's files come and go, so its journal also has the rows: what each message was taken to mean is on
-//! disk before anything is signed for it. That decision binds only once it is signed. A run first finds out what
-//! became of the envelopes in doubt, drops all other rows without a result, and decides from the files that are there.
+//! Each envelope is a turn of the folder's series, and its note has the decisions that it carries out. A decision
+//! counts only once its turn has run. So a run first proves that its journal has all turns, and then decides on the
+//! files that are there.
 
-mod abandoned;
 mod answers;
 mod book;
 mod cancelling;
-mod doubt;
+mod decisions;
+mod fence;
 mod history;
+mod holding;
 mod inbox;
 mod instructing;
 mod intents;
 mod likeness;
-mod note;
-mod records;
+mod old_lines;
+mod series;
 mod survey;
 mod terms;
 mod tolerance;
+mod traces;
 mod twins;
 mod waivers;
 
-use std::path::{Path, PathBuf};
+use std::{
+    cell::Cell,
+    collections::HashSet,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Result, ensure};
 use serde::Serialize;
+use tallyrun_export::DatabaseUrl;
 use tallyrun_iso20022::incoming::Request;
-use tallyrun_protocol::Digest;
-use tallyrun_sender::{Group, Results, Subject};
+use tallyrun_protocol::Timestamp;
 
+pub(super) use self::series::Naming;
 use self::{
-    history::{Decision, History, Message, Run},
+    decisions::{Decision, Journal, Message},
+    history::History,
     inbox::Arrival,
     instructing::{IfBlocked, Instructor},
-    note::Note,
-    records::{Event, Journal},
-    survey::{Foreign, Survey},
     terms::{Due, Terms, Vocabulary},
 };
 use super::{
-    Args, journal,
+    Args,
     payer::Payer,
     results::{self, Report, RowResult},
 };
@@ -52,16 +57,44 @@ use crate::{
 };
 
 /// A cancellation can be overtaken by the match, and its waiver then by a part's settlement.
-const TRIES_TO_CANCEL: usize = 3;
-/// No instruction with a date moves anything, so none needs to wait for another. These have up to 2 MiB.
-const ENVELOPES_AT_ONCE: usize = 8;
-const MESSAGES_PER_LINE: usize = 10_000;
+const TRIES_OF_A_REQUEST: usize = 3;
 const REFUSALS_SHOWN: usize = 100;
+
+#[derive(clap::Args)]
+#[group(id = "folder")]
+pub(super) struct Options {
+    #[command(flatten)]
+    naming: Naming,
+    /// Begin the series afresh, for a successor of its folder or if its turns cannot be recovered. Trades up to its latest trade date are then held back
+    #[arg(long, conflicts_with = "status", help_heading = "ISO 20022")]
+    new: bool,
+    /// Your export, in which a folder that joins its series looks for instructions that its journal lacks
+    #[arg(long, alias = "export", value_name = "URL", help_heading = "ISO 20022")]
+    postgres: Option<DatabaseUrl>,
+}
+
+impl Options {
+    pub(super) fn is_given(&self) -> bool {
+        let Naming { party, series } = self.naming;
+        party.is_some() || series.is_some() || self.new || self.postgres.is_some()
+    }
+}
+
+/// One run.
+struct Folder<'a> {
+    path: &'a Path,
+    args: &'a Args,
+    payer: &'a Payer<'a>,
+    session: &'a Session,
+    arrivals: Vec<Arrival>,
+    /// If not, a file on which the journal has no decision may have been sent all the same.
+    is_whole: Cell<bool>,
+}
 
 #[derive(Serialize)]
 struct Origin<'a> {
     file: &'a str,
-    /// Why it was refused.
+    /// Why it was refused or held back.
     reason: &'a str,
 }
 
@@ -70,215 +103,185 @@ pub(super) async fn submit(args: &Args, output: Output) -> Result<Exit> {
         args.totals.total.is_none() && args.ignore.is_empty() && !args.another,
         "--total, --ignore and --another are for a CSV file"
     );
-    let session = args.connection.open_for(&args.signers)?;
-    let folder: PathBuf = args.file.canonicalize()?;
-    let is_the_folder = |out: &Path| out.canonicalize().is_ok_and(|out| out == folder);
+    let session = &args.connection.open_for(&args.signers)?;
+    let path: PathBuf = args.file.canonicalize()?;
+    let is_the_folder = |out: &Path| out.canonicalize().is_ok_and(|out| out == path);
     ensure!(
         !args.out.as_deref().is_some_and(is_the_folder),
         "give --out another folder than the one that is read"
     );
-    let path = results::path(&folder, args.results.as_deref(), None)?;
-    let mut journal = Journal::open(
-        &journal::beside(&folder),
-        session.network.network,
-        Subject { file: Digest::of_bytes("iso20022-folder", b""), rows: None },
-    )?;
-    session.also_keep_epochs(journal.keeper())?;
-    let note = Note::of(&folder, &session)?;
-    let mut arrivals = inbox::read(&folder)?;
+    let results = results::path(&path, args.results.as_deref(), None)?;
+    let mut journal = series::open(&path, &args.folder.naming, session)?;
+    let arrivals = inbox::read(&path)?;
     if let Some(rows) = args.totals.rows {
-        ensure!(
-            rows == arrivals.len(),
-            "the folder has {} messages, and --rows says {rows}",
-            arrivals.len()
-        );
+        let count = arrivals.len();
+        ensure!(rows == count, "the folder has {count} messages, and --rows says {rows}");
     }
 
-    let mut report = Report::begin(path, &journal)?;
-    let first_unfinished = history::first_unfinished(&journal);
-    let payer = Payer {
+    let mut report = Report::begin(results, &journal)?;
+    let first_unfinished = journal.book.first_unfinished(&journal.sent);
+    // Plain envelopes go one at a time, because a note names earlier messages by their places.
+    let payer = &Payer {
         signers: &args.signers,
-        session: &session,
+        session,
         assets: &Assets::of_genesis(&session.genesis),
-        envelopes_at_once: ENVELOPES_AT_ONCE,
+        envelopes_at_once: 1,
     };
-    let work = async |journal: &mut Journal| match args.status {
-        true => Ok(payer.sender().inspect(journal).await?),
-        false => take_and_send(args, &mut arrivals, journal, &note, &payer).await,
+    let mut folder = Folder { path: &path, args, payer, session, arrivals, is_whole: false.into() };
+    let work = async |journal: &mut Journal| {
+        folder.catch_up(journal).await?;
+        if args.status { Ok(()) } else { folder.take_and_send(journal).await }
     };
-    report.run(&mut journal, &session, work).await?;
-    inbox::recall(&mut arrivals, &journal.book.messages);
-    let history = History::of(&journal);
-    note.update(&history, &session)?;
-    if let Some(out) = &args.out {
-        answers::write(&history, out)?;
+    report.run(&mut journal, session, work).await?;
+    folder.is_whole.set(folder.is_whole.get() && journal.sent.is_whole());
+    folder.recall(&journal);
+    if folder.is_whole.get() {
+        folder.answer(&journal)?;
     }
-    write_results(&mut report, &arrivals, &history, first_unfinished, &session).await?;
+    journal.book.add_those_in_doubt(&journal.sent);
+    inbox::recall(&mut folder.arrivals, &journal.book.messages);
+    folder.write_results(&mut report, &History::of(&journal), first_unfinished).await?;
     report.finish(&mut journal, output)
 }
 
-/// Instructions go first, then requests to cancel, and then the corrections that waited for those. Each step
-/// decides by the results of the one before, so it waits for them.
-async fn take_and_send(
-    args: &Args,
-    arrivals: &mut [Arrival],
-    journal: &mut Journal,
-    note: &Note,
-    payer: &Payer<'_>,
-) -> Result<()> {
-    payer.sender().resolve(journal).await?;
-    if history::first_unfinished(journal) < journal.book.messages.len() {
-        journal.drop_unsent()?;
-    }
-    take(abandoned::refusals(arrivals, journal, payer.session).await?, journal)?;
-    let gone = inbox::newly_gone(arrivals, &journal.book.messages);
-    if !gone.is_empty() {
-        journal.record(Event::Gone(gone))?;
-    }
-    inbox::recall(arrivals, &journal.book.messages);
-    let links = inbox::unrecorded_links(arrivals, &journal.book.messages);
-    if !links.is_empty() {
-        journal.record(Event::Linked(links))?;
-    }
+impl Folder<'_> {
+    /// Instructions go first, then requests, and then the corrections that waited for those. Each step decides by the
+    /// results of the one before, so it waits for them.
+    async fn take_and_send(&mut self, journal: &mut Journal) -> Result<()> {
+        let &mut Self { args, session, .. } = self;
+        self.recall(journal);
+        let (arrivals, history) = (&self.arrivals, History::of(journal));
+        let is_due = |arrival: &Arrival| {
+            arrival.latest.is_none_or(|nth| args.again && !history.has_succeeded(nth))
+                && !matches!(arrival.request, Ok(Request::Cancel(_) | Request::Hold(_)))
+        };
+        let places = Vec::from_iter((0..arrivals.len()).filter(|&place| is_due(&arrivals[place])));
+        let resolve = async |assets: &Assets| {
+            let names = iso::names::read(args.names.as_deref(), assets)?;
+            let tolerances = tolerance::parse(&args.tolerance, assets)?;
+            let mut requests =
+                arrivals.iter().filter_map(|arrival| arrival.request.as_ref().ok()?.cancellation());
+            requests.try_for_each(|request| terms::check_known(request, &names, assets))?;
+            let due = Vec::from_iter(places.iter().map(|&place| &arrivals[place]));
+            let has_holds = journal.series().is_some();
+            let terms = terms::of_all(&due, &names, assets, has_holds, session).await?;
+            Ok((terms, names, tolerances))
+        };
+        let (assets, (terms, names, tolerances)) = Assets::naming(session, resolve).await?;
+        let vocabulary = &Vocabulary { names, assets };
+        let amounts_to_take = tolerance::amounts(&terms, &tolerances, session).await?;
+        let (first, run) = (journal.book.messages.len(), journal.book.next_run());
+        self.join(&self.undecided(first, &places, &terms), journal).await?;
+        self.recall(journal);
 
-    let (run, session) = (Run(journal.book.messages.len()), payer.session);
-    let history = History::of(journal);
-    let is_due = |arrival: &Arrival| {
-        arrival.latest.is_none_or(|nth| args.again && !history.has_succeeded(nth))
-            && !matches!(arrival.request, Ok(Request::Cancel(_)))
-    };
-    let places = Vec::from_iter((0..arrivals.len()).filter(|&place| is_due(&arrivals[place])));
-    let resolve = async |assets: &Assets| {
-        let names = iso::names::read(args.names.as_deref(), assets)?;
-        let tolerances = tolerance::parse(&args.tolerance, assets)?;
-        let mut requests =
-            arrivals.iter().filter_map(|it| it.request.as_ref().ok()?.cancellation());
-        requests.try_for_each(|request| terms::check_known(request, &names, assets))?;
-        let due = Vec::from_iter(places.iter().map(|&place| &arrivals[place]));
-        Ok((terms::of_all(&due, &names, assets, session).await?, names, tolerances))
-    };
-    let (assets, (terms, names, tolerances)) = Assets::naming(session, resolve).await?;
-    let vocabulary = &Vocabulary { names, assets };
-    let amounts_to_take = tolerance::amounts(&terms, &tolerances, session).await?;
-    let due = undecided(run, &places, &terms, arrivals);
-    let requests = cancelling::references(arrivals, &history, args.again);
-    let survey =
-        &Survey::take((&due, &requests), arrivals, &history, &journal.book.foreign, session)
-            .await?;
-    let are_uncorrected = args.uncorrected;
-    let instructor = Instructor {
-        run,
-        session,
-        vocabulary,
-        survey,
-        note,
-        again: args.again,
-        amounts_to_take,
-        tolerances,
-        are_uncorrected,
-    };
-    let instructions = async |if_blocked, arrivals: &[Arrival], journal: &Journal| {
-        let due = undecided(run, &places, &terms, arrivals);
-        if due.is_empty() {
-            return Ok(Vec::new());
-        }
-        instructor.decide(&due, arrivals, &History::of(journal), if_blocked).await
-    };
-
-    let messages = instructions(IfBlocked::Wait, arrivals, journal).await?;
-    if args.again {
-        journal.failed.iter().try_for_each(Results::remove)?;
-    }
-    send(messages, arrivals, journal, payer).await?;
-    // Only now, since the files that this run has found must not pass for later ones.
-    let found = survey.news();
-    if !found.is_empty() {
-        journal.record(Event::Found(found))?;
-    }
-    for attempt in 0..TRIES_TO_CANCEL {
-        let (history, again) = (History::of(journal), args.again && attempt == 0);
-        let messages =
-            cancelling::decide(arrivals, &history, (run, again), vocabulary, survey, note, session)
-                .await?;
-        if messages.is_empty() {
-            break;
-        }
-        send(messages, arrivals, journal, payer).await?;
-    }
-    let messages = instructions(IfBlocked::Refuse, arrivals, journal).await?;
-    send(messages, arrivals, journal, payer).await
-}
-
-/// Those of the arrivals at these places on which this run has not decided yet.
-fn undecided<'a>(
-    run: Run,
-    places: &[usize],
-    terms: &[Terms],
-    arrivals: &'a [Arrival],
-) -> Vec<Due<'a>> {
-    let all = places.iter().map(|&place| &arrivals[place]).zip(terms);
-    let left = all.filter(|(arrival, _)| arrival.latest.is_none_or(|nth| nth < run.0));
-    left.map(|(arrival, terms)| Due { arrival, terms: terms.clone() }).collect()
-}
-
-fn take(mut messages: Vec<Message>, journal: &mut Journal) -> Result<()> {
-    while !messages.is_empty() {
-        let count = messages.len().min(MESSAGES_PER_LINE);
-        journal.record(Event::Taken(messages.drain(..count).collect()))?;
-    }
-    Ok(())
-}
-
-async fn send(
-    messages: Vec<Message>,
-    arrivals: &mut [Arrival],
-    journal: &mut Journal,
-    payer: &Payer<'_>,
-) -> Result<()> {
-    if messages.is_empty() {
-        return Ok(());
-    }
-    let rows = Vec::from_iter(messages.iter().filter_map(Message::entry).cloned());
-    take(messages, journal)?;
-    inbox::recall(arrivals, &journal.book.messages);
-    let count = rows.len();
-    let groups = rows.into_iter().map(|row| Ok(Group { entries: vec![row], ..Group::default() }));
-    Ok(payer.pay(count, &[], groups, journal).await?)
-}
-
-/// A row for each file in the folder, and for each message of this run whose file has gone or changed.
-async fn write_results(
-    report: &mut Report,
-    arrivals: &[Arrival],
-    history: &History<'_>,
-    first_unfinished: usize,
-    session: &Session,
-) -> Result<()> {
-    let messages = history.messages.iter().enumerate().skip(first_unfinished);
-    let gone = messages
-        .filter(|(_, message)| !message.is_dropped() && !inbox::has(arrivals, message))
-        .map(|(nth, message)| (&*message.file, Some(nth)));
-    let rows =
-        Vec::from_iter(gone.chain(arrivals.iter().map(|arrival| (&*arrival.file, arrival.latest))));
-    let sent = rows.iter().filter_map(|&(_, nth)| history.sent(nth?));
-    report.learn_the_present(sent.map(|(entry, fate)| Ok((entry.clone(), fate))), session).await?;
-
-    let mut refusals = 0;
-    for (file, nth) in rows {
-        let message = nth.map(|nth| &history.messages[nth]);
-        if let Some(Message { subject, decision: Decision::Refused(reason), .. }) = message {
-            refusals += 1;
-            if refusals <= REFUSALS_SHOWN {
-                output::note(tallyrun_protocol::printable(&format!("refused {file}: {reason}")));
+        let are_uncorrected = args.uncorrected;
+        let instructor = Instructor { run, session, vocabulary, amounts_to_take, are_uncorrected };
+        let instructions = async |if_blocked, folder: &Self, journal: &Journal| {
+            let due = folder.undecided(first, &places, &terms);
+            if due.is_empty() {
+                return Ok(Vec::new());
             }
-            let reference = subject.map(|subject| subject.reference()).unwrap_or_default();
-            report
-                .add_with(RowResult::refused(reference), Origin { file, reason: &reason.text })?;
-        } else {
-            let sent = nth.and_then(|nth| history.sent(nth));
-            let row = sent.map_or_else(RowResult::unsent, |(entry, fate)| report.row(entry, fate));
-            report.add_with(row, Origin { file, reason: "" })?;
+            instructor.decide(&due, &folder.arrivals, &History::of(journal), if_blocked).await
+        };
+        let messages = instructions(IfBlocked::Wait, self, journal).await?;
+        if args.again {
+            journal.failed.iter().try_for_each(tallyrun_sender::Results::remove)?;
         }
+        self.send(messages, journal).await?;
+        for attempt in 0..TRIES_OF_A_REQUEST {
+            let again = args.again && attempt == 0;
+            let history = History::of(journal);
+            let holds = holding::decide(self, &history, (run, again), vocabulary).await?;
+            self.send(holds, journal).await?;
+            let history = History::of(journal);
+            let requests = cancelling::decide(self, &history, (run, again), vocabulary).await?;
+            self.send(requests, journal).await?;
+        }
+        let messages = instructions(IfBlocked::Refuse, self, journal).await?;
+        self.send(messages, journal).await
     }
-    Ok(())
+
+    /// Those of the arrivals at these places on which this run, which began at the message `first`, is yet to decide.
+    fn undecided(&self, first: usize, places: &[usize], terms: &[Terms]) -> Vec<Due<'_>> {
+        let all = places.iter().map(|&place| &self.arrivals[place]).zip(terms);
+        let is_left = |arrival: &Arrival| {
+            arrival.held_back.is_none() && arrival.latest.is_none_or(|nth| nth < first)
+        };
+        let left = all.filter(|(arrival, _)| is_left(arrival));
+        left.map(|(arrival, terms)| Due { arrival, terms: terms.clone() }).collect()
+    }
+
+    fn recall(&mut self, journal: &Journal) {
+        inbox::recall(&mut self.arrivals, &journal.book.messages);
+        fence::hold_back(&mut self.arrivals, journal, self.args.uncorrected);
+    }
+
+    async fn send(&mut self, mut messages: Vec<Message>, journal: &mut Journal) -> Result<()> {
+        let Some(last) = messages.last_mut() else { return Ok(()) };
+        last.facts.has_more = false;
+        let count = messages.iter().filter_map(Message::entry).count();
+        let heading = self.heading(journal, None);
+        let groups = messages.iter().map(|message| Ok(message.group(None)));
+        self.payer.pay(count, &heading, groups, journal).await?;
+        inbox::recall(&mut self.arrivals, &journal.book.messages);
+        Ok(())
+    }
+
+    /// No instruction with a later trade date is sent.
+    fn tomorrow(&self) -> Timestamp {
+        self.session.client.now() + Timestamp::DAY_MS
+    }
+
+    fn answer(&self, journal: &Journal) -> Result<()> {
+        let history = History::of(journal);
+        if journal.series().is_none() {
+            traces::keep(self.path, &history, self.session)?;
+        }
+        self.args.out.as_deref().map_or(Ok(()), |out| answers::write(&history, out))
+    }
+
+    /// A row for each file in the folder, and for each message of this run whose file has gone or changed.
+    async fn write_results(
+        &self,
+        report: &mut Report,
+        history: &History<'_>,
+        first_unfinished: usize,
+    ) -> Result<()> {
+        let present: HashSet<_> = self.arrivals.iter().map(|arrival| arrival.identity).collect();
+        let gone = (history.messages.iter().enumerate().skip(first_unfinished))
+            .filter(|(_, message)| !message.is_dropped() && !present.contains(&message.identity))
+            .map(|(nth, message)| (&*message.file, Some(nth), None));
+        let files =
+            self.arrivals.iter().map(|arrival| (&*arrival.file, arrival.latest, Some(arrival)));
+        let rows = Vec::from_iter(gone.chain(files));
+        let sent = rows.iter().filter_map(|&(_, nth, _)| history.sent(nth?));
+        let sent = sent.map(|(entry, fate)| Ok((entry.clone(), fate)));
+        report.learn_the_present(sent, self.session).await?;
+
+        let mut refusals = 0;
+        for (file, nth, arrival) in rows {
+            let message = nth.map(|nth| &history.messages[nth]);
+            let subject = arrival.map_or(message.and_then(|gone| gone.subject), Arrival::subject);
+            let reference = subject.map(|subject| subject.reference()).unwrap_or_default();
+            let unsent =
+                |word, has_failed| RowResult::without_an_entry(reference, word, has_failed);
+            let held_back = arrival.and_then(|arrival| arrival.held_back.as_deref());
+            let sent = nth.and_then(|nth| history.sent(nth));
+            let has_gone_through = sent.is_some_and(|(_, fate)| !fate.has_failed());
+            let (row, reason) = match (sent, message.map(|message| &message.decision), held_back) {
+                _ if !self.is_whole.get() && !has_gone_through => (unsent("unknown", false), ""),
+                (Some((entry, fate)), ..) => (report.row(entry, fate), ""),
+                (_, Some(Decision::Refused(reason)), _) => (unsent("refused", true), &*reason.text),
+                (.., Some(reason)) => (unsent("held_back", true), reason),
+                _ => (unsent("unsent", false), ""),
+            };
+            refusals += usize::from(!reason.is_empty());
+            if !reason.is_empty() && refusals <= REFUSALS_SHOWN {
+                let verb = row.result.replace('_', " ");
+                output::note(tallyrun_protocol::printable(&format!("{verb} {file}: {reason}")));
+            }
+            report.add_with(row, Origin { file, reason })?;
+        }
+        Ok(())
+    }
 }

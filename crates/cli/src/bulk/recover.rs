@@ -13,6 +13,7 @@ use super::{
     exported::Exported,
     fates::{self, Fates},
     file::BulkFile,
+    folder,
     naming::{self, Search},
     payer::Payer,
     totals::Totals,
@@ -85,6 +86,10 @@ async fn recover(args: &Args, output: Output) -> Result<()> {
     session.client.present_height(session.timeout).await.map_err(Stop::from)?;
     if !args.path.is_dir() {
         return recover_file(args, sender, session, output).await;
+    }
+    let naming = folder::Naming { party: args.party, series: args.series };
+    if let Some(mut journal) = naming.for_recovery(&args.path, &args.signers, session).await? {
+        return append(sender.missing(&journal).await?, &mut journal, session, output);
     }
     let mut journal = Outbox::journal(&args.path, session.network.network)?;
     if let (Some(party), Some(name)) = (args.party, args.series) {

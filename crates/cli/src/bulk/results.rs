@@ -41,18 +41,8 @@ pub(super) struct RowResult {
 
 impl RowResult {
     /// Of a message that was never a row.
-    pub(super) fn refused(reference: Reference) -> Self {
-        Self {
-            reference,
-            result: "refused".into(),
-            now: "refused".into(),
-            has_failed: true,
-            ..Self::default()
-        }
-    }
-
-    pub(super) fn unsent() -> Self {
-        Self { result: "unsent".into(), now: "unsent".into(), ..Self::default() }
+    pub(super) fn without_an_entry(reference: Reference, result: &str, has_failed: bool) -> Self {
+        Self { reference, result: result.into(), now: result.into(), has_failed, ..Self::default() }
     }
 }
 

@@ -8,6 +8,9 @@ use super::Reason;
 /// The schemas' longest has half of this.
 const LONGEST_PATH: usize = 200;
 
+pub(super) const YES_OR_NO: &[(&str, bool)] =
+    &[("true", true), ("false", false), ("1", true), ("0", false)];
+
 pub(super) struct Fields(Vec<Field>);
 
 pub(super) struct Field {

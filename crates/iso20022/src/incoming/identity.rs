@@ -4,12 +4,15 @@
 //! rest, as a stream, from any text and as far as that can be read.
 
 use quick_xml::{Reader, errors::Error, escape::resolve_xml_entity, events::Event};
-use tallyrun_protocol::Reference;
+use tallyrun_protocol::{Reference, Timestamp};
 
-use super::{Reason, Refusal, Subject};
+use super::{Reason, Refusal, Subject, instruction::midnight};
 
 const INSTRUCTION: &str = "SctiesSttlmTxInstr";
 const CANCELLATION: &str = "SctiesTxCxlReq";
+const MODIFICATION: &str = "SctiesSttlmCondsModReq";
+/// No message within the limit on tags has more.
+const MOST_LINKS: usize = super::MAX_TAGS / 2;
 
 #[derive(Default)]
 struct Scan {
@@ -18,6 +21,7 @@ struct Scan {
     /// How many of them lie around the message's own elements, while one is being read.
     body_depth: Option<usize>,
     subjects: Vec<Option<Subject>>,
+    trade_date: Option<Timestamp>,
     earlier: Vec<Reference>,
     /// The `TxId`s and the positions of the `Lnkgs` that is being read.
     linked: Vec<Reference>,
@@ -54,11 +58,14 @@ pub(super) fn refusal(text: &str, reason: Reason) -> Refusal {
         [only] => only,
         _ => None,
     };
-    let may_have_more_links = scan.body_depth.is_some() && !has_passed_the_links;
+    let may_have_more_links =
+        scan.body_depth.is_some() && !has_passed_the_links || scan.earlier.len() > MOST_LINKS;
+    scan.earlier.truncate(MOST_LINKS);
     Refusal {
         subject,
-        earlier: scan.earlier,
+        earlier: scan.earlier.into(),
         has_unclear_link: scan.has_unclear_link || may_have_more_links,
+        trade_date: scan.trade_date,
         is_cut_off,
         reason,
     }
@@ -69,7 +76,7 @@ impl Scan {
         let is_in_a_document = self.open.last().is_some_and(|(parent, _)| parent == "Document");
         if self.body_depth.is_none()
             && is_in_a_document
-            && [INSTRUCTION, CANCELLATION].contains(&name)
+            && [INSTRUCTION, CANCELLATION, MODIFICATION].contains(&name)
         {
             self.body_depth = Some(self.open.len());
         }
@@ -95,6 +102,12 @@ impl Scan {
             [INSTRUCTION, "TxId"] => self.subjects.push(reference.map(Subject::Instruction)),
             [CANCELLATION, "AcctOwnrTxId", "SctiesSttlmTxId", "TxId"] => {
                 self.subjects.push(reference.map(Subject::Cancellation));
+            }
+            [MODIFICATION, "ReqDtls", "Ref", "AcctOwnrTxId"] => {
+                self.subjects.push(reference.map(Subject::Modification));
+            }
+            [INSTRUCTION, "TradDtls", "TradDt", "Dt", _] => {
+                self.trade_date = text.get(..10).and_then(midnight);
             }
             [INSTRUCTION, "Lnkgs", "Ref", "SctiesSttlmTxId"] if text != "NONREF" => {
                 self.linked.extend(reference);

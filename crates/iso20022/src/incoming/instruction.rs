@@ -5,7 +5,7 @@ use tallyrun_protocol::{Reference, Side, Timestamp};
 
 use super::{
     Reason,
-    fields::{Fields, missing},
+    fields::{Fields, YES_OR_NO, missing},
 };
 use crate::identifiers::{is_isin, is_lei};
 
@@ -42,6 +42,7 @@ const REMARKS: &[&str] = &[
     "QtyAndAcctDtls/SfkpgAcct/Tp",
     "QtyAndAcctDtls/SfkpgAcct/Nm",
     "QtyAndAcctDtls/SfkpgPlc",
+    "SttlmParams/HldInd/Rsn",
     "SttlmParams/SctiesTxTp",
     "SttlmParams/BnfclOwnrsh",
     "SttlmParams/CCPElgblty",
@@ -64,7 +65,6 @@ const HARMLESS: &[(&str, &[&str])] = &[
     ("SttlmTpAndAddtlParams/RcncltnInd", &["false", "0"]),
     ("Lnkgs/PrcgPos/Cd", &["INFO"]),
     ("TradDtls/MtchgSts/Cd", &["NMAT"]),
-    ("SttlmParams/HldInd/Ind", &["false", "0"]),
     ("SttlmParams/Prty/Nmrc", &["0004"]),
     ("SttlmParams/SttlmTxCond/Cd", &["NOMC"]),
     ("SttlmParams/SttlmSysMtd/Cd", &["NSET"]),
@@ -94,6 +94,8 @@ pub struct SettlementInstruction {
     pub own_names: Vec<String>,
     pub counterparty_names: Vec<String>,
     pub whole: bool,
+    /// It may match, but not settle until it is released.
+    pub hold: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -145,6 +147,7 @@ impl SettlementInstruction {
             own_names: party(&mut fields, own)?,
             counterparty_names: party(&mut fields, other)?,
             whole: whole.unwrap_or(false),
+            hold: fields.code("SttlmParams/HldInd/Ind", YES_OR_NO)?.unwrap_or(false),
         };
         if instruction.counterparty_names.is_empty() {
             return Err(missing(&format!("{other}/Pty1"), "ICAG"));
@@ -263,7 +266,7 @@ pub(super) fn settlement(fields: &mut Fields, parent: &str) -> Result<When, Reas
 }
 
 /// An `xs:date` may have a zone, which does not make it another day.
-fn midnight(text: &str) -> Option<Timestamp> {
+pub(super) fn midnight(text: &str) -> Option<Timestamp> {
     let (date, zone) = text.split_at_checked(10)?;
     if !matches!(zone.as_bytes(), [] | [b'Z'] | [b'+' | b'-', _, _, b':', _, _]) {
         return None;

@@ -54,7 +54,8 @@ fn a_refused_correction_keeps_its_txid_and_its_links_whatever_is_wrong_with_the_
             Some(Subject::Instruction("A-1".parse().unwrap())),
             "{refusal:?}"
         );
-        assert_eq!(refusal.earlier, ["O&LD".parse().unwrap()], "{refusal:?}");
+        assert_eq!(*refusal.earlier, ["O&LD".parse().unwrap()], "{refusal:?}");
+        assert_eq!(refusal.trade_date, Some(Timestamp(1_803_859_200_000)));
         assert!(!refusal.is_cut_off, "{refusal:?}");
     }
     for form in [correction.replace("A-1", "Ä"), with("<Lnkgs>", "<TxId>A-2</TxId>")] {
@@ -79,6 +80,23 @@ fn the_samples_say_what_they_seem_to() {
     assert_eq!(sale.settlement, When::Day(Timestamp(1_803_945_600_000)));
     assert_eq!(sale.counterparty_names, ["birch"]);
     assert_eq!(parse(CANCELLATION).unwrap().subject(), Subject::Cancellation(sale.reference));
+}
+
+#[test]
+fn a_hold_is_read_from_an_instruction_and_from_a_request_that_changes_nothing_else() {
+    let hold = "<HldInd><Ind>1</Ind><Rsn><Cd><Cd>PTYH</Cd></Cd></Rsn></HldInd>";
+    assert!(
+        matches!(parse(&before("<SctiesTxTp>", hold)), Ok(Request::Instruct(sale)) if sale.hold)
+    );
+    let sample = include_str!("../../samples/sese.030.xml");
+    let reference = "A-1".parse().unwrap();
+    for (word, hold) in [("true", true), ("false", false)] {
+        let request = HoldRequest { reference, account: None, hold };
+        assert_eq!(parse(&sample.replace("true", word)), Ok(Request::Hold(request)));
+    }
+    let refusal = parse(&sample.replace("<HldInd>", "<RtnInd>true</RtnInd><HldInd>")).unwrap_err();
+    assert_eq!(refusal.subject, Some(Subject::Modification(reference)));
+    assert!(refusal.reason.text.starts_with("ReqDtls/RtnInd"));
 }
 
 #[test]
@@ -115,7 +133,7 @@ fn the_forms_in_which_programs_write_a_message_say_the_same() {
 #[test]
 fn what_is_wrong_or_would_not_be_honoured_is_refused_by_its_path() {
     for (form, code, words) in [
-        (before("<SctiesTxTp>", "<HldInd><Ind>true</Ind></HldInd>"), "OTHR", "HldInd/Ind: `true`"),
+        (before("<SctiesTxTp>", "<HldInd><Ind>yes</Ind></HldInd>"), "OTHR", "HldInd/Ind: `yes`"),
         (before("<TradDtls>", "<Lnkgs><PrcgPos><Cd>WITH</Cd></PrcgPos></Lnkgs>"), "OTHR", "`WITH`"),
         (before("</SttlmParams>", "<PrtlSttlmInd>PARQ</PrtlSttlmInd>"), "OTHR", "`PARQ`"),
         (before("</SttlmParams>", "<OfALaterVersion/>"), "OTHR", "SttlmParams/OfALaterVersion"),

@@ -11,7 +11,7 @@ use crate::Error;
 
 /// Both sides of each trade that has an obligation of its own in the snapshot, as if they were instructions.
 pub(super) const INHERITED_SIDES: &str = "
-    SELECT id, id AS obligation, 0 AS height, 0 AS index, 'matched' AS status,
+    SELECT id, id AS obligation, 0 AS height, 0 AS index, 'matched' AS status, false AS withheld,
            trade, member, counterparty, account, reference, asset, currency, settle_at,
            CASE WHEN sign * opening_quantity > 0 THEN 'deliver' ELSE 'receive' END AS side,
            abs(opening_quantity) AS quantity, abs(opening_cash) AS cash

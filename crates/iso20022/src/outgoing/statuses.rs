@@ -35,7 +35,7 @@ impl Status {
         Self { name, codes: vec![code.into()], text: None }
     }
 
-    fn bare(name: &'static str) -> Self {
+    pub(super) fn bare(name: &'static str) -> Self {
         Self { name, codes: Vec::new(), text: None }
     }
 
@@ -49,7 +49,7 @@ impl Status {
 
     pub(super) fn write(&self, xml: &mut Xml, parent: &str) {
         let path = format!("{parent}/{}", self.name);
-        if matches!(self.name, "Mtchd" | "CxlReqd") {
+        if matches!(self.name, "Mtchd" | "CxlReqd" | "Cmpltd") {
             return xml.text(&path, "");
         }
         xml.within(&path, |xml| {
@@ -71,7 +71,7 @@ impl Standing {
             ("pending", _) => Self {
                 processing: Some(Status::bare("AckdAccptd")),
                 matching: Some(Status::new("Umtchd", counterparts.reason(trade))),
-                settlement: None,
+                settlement: trade.withheld.then(|| Status::new("Pdg", "PREA")),
                 is_open: true,
             },
             ("matched", owed) => {
@@ -96,7 +96,16 @@ impl Standing {
         let is_late = now.0 / Timestamp::DAY_MS > trade.settle_at.0 / Timestamp::DAY_MS;
         let name = if is_late { "Flng" } else { "Pdg" };
         let settlement = match &*owed.state {
-            "open" => Status::new("Pdg", "FUTU"),
+            "open" => {
+                let codes = [
+                    ("FUTU", true),
+                    ("PRCY", owed.is_withheld_by_the_other),
+                    ("PREA", owed.is_withheld),
+                ];
+                let codes =
+                    codes.into_iter().filter(|&(_, holds)| holds).map(|(code, _)| code.into());
+                Status { codes: codes.collect(), ..Status::bare("Pdg") }
+            }
             "due" => Status { codes: reasons_of_a_fail(trade, owed), ..Status::bare(name) },
             ended => {
                 let code = if ended == "lapsed" { "CXLR" } else { "CANI" };

@@ -15,7 +15,7 @@ use crate::Error;
 /// An instruction that was refused may have an id too large for its column, which is then NULL.
 const TERMS: &str = "
     side.id, side.height, side.index, side.reference, side.trade, side.side, side.member, side.counterparty,
-    side.account, side.asset, side.quantity, side.currency, side.cash, side.status,
+    side.account, side.asset, side.quantity, side.currency, side.cash, side.status, side.withheld,
     (extract(epoch FROM least(side.settle_at, '9999-01-01')) * 1000)::bigint AS settle_at";
 
 #[derive(Deserialize)]
@@ -34,6 +34,8 @@ pub(super) struct Trade {
     pub cash: u64,
     pub settle_at: Timestamp,
     pub status: String,
+    /// It was instructed on hold.
+    pub withheld: bool,
     pub owed: Option<Owed>,
 }
 
@@ -44,6 +46,8 @@ pub(super) struct Owed {
     is_net: bool,
     pub own_mark: Mark,
     pub other_mark: Mark,
+    pub is_withheld: bool,
+    pub is_withheld_by_the_other: bool,
     accounts: [AccountId; 2],
     /// Why it has not settled, if it is due.
     #[serde(skip)]
@@ -77,6 +81,8 @@ impl Source<'_> {
                  'id', encode(owed.id, 'hex'), 'state', state, 'is_net', owed.trade IS NULL,
                  'own_mark', CASE sign WHEN 1 THEN low_mark ELSE high_mark END,
                  'other_mark', CASE sign WHEN 1 THEN high_mark ELSE low_mark END,
+                 'is_withheld', CASE sign WHEN 1 THEN low_withheld ELSE high_withheld END,
+                 'is_withheld_by_the_other', CASE sign WHEN 1 THEN high_withheld ELSE low_withheld END,
                  'accounts', ARRAY[low_account, high_account]) END AS owed
              FROM {sides} AS side
              LEFT JOIN LATERAL (SELECT * FROM written_obligations WHERE id = side.obligation LIMIT 1) AS owed ON true,

@@ -1,53 +1,54 @@
-//! The rejections that `--out` gets: those of which the member's export will never tell.
+//! The answers that `--out` gets: those of which the member's export will never tell.
 
-use std::{
-    collections::{HashMap, HashSet},
-    path::Path,
-};
+use std::{collections::HashMap, path::Path};
 
 use anyhow::Result;
 use tallyrun_iso20022::{
-    incoming::Reason,
-    outgoing::{self, Outbox},
+    incoming::{Reason, Subject},
+    outgoing::{self, Message, Outbox},
 };
 use tallyrun_protocol::Outcome;
 
-use super::{
-    abandoned::WAS_SENT,
-    cancelling::MAY_BE_A_COPY,
-    history::{Decision, History},
-};
+use super::{decisions::Decision, history::History};
 
 pub(super) fn write(history: &History, out: &Path) -> Result<()> {
     let messages = history.messages;
     let accepted = (0..messages.len()).filter(|&nth| history.has_succeeded(nth));
-    let accepted: HashSet<_> = accepted.filter_map(|nth| messages[nth].subject).collect();
-    // An answer names only the `TxId`. One for a file that was merely left would be taken for its mended version's.
-    let is_left_over = |nth: usize, reason: &Reason| {
-        history.age(nth) < messages[nth].run()
-            && messages[nth].subject.is_some_and(|subject| accepted.contains(&subject))
-            && reason.text != MAY_BE_A_COPY
+    let accepted: HashMap<_, _> = accepted.map(|nth| (messages[nth].subject, nth)).collect();
+    // An answer names only the `TxId`. One that comes late, or is for a file that was merely left, would be taken for
+    // its mended version's.
+    let is_left_over = |nth: usize, subject| {
+        let is_retry = history.age(nth) < messages[nth].run;
+        !matches!(subject, Subject::Modification(_))
+            && accepted.get(&Some(subject)).is_some_and(|&last| is_retry || last > nth)
     };
-    tell("refusals", messages.len(), history, out, |nth| match &messages[nth].decision {
-        _ if messages[nth].is_silent => None,
-        Decision::Refused(reason) if !is_left_over(nth, reason) && reason.text != WAS_SENT => {
-            Some(reason.clone())
+    tell("refusals", messages.len(), history, out, |nth, subject| match &messages[nth].decision {
+        Decision::Refused(reason) if !messages[nth].is_silent && !is_left_over(nth, subject) => {
+            Some(outgoing::rejection(subject, reason))
         }
         _ => None,
     })?;
 
-    // What was signed in another member's name, or with another's key, is in no export of this member's.
-    let is_unauthorized = |nth| history.outcome(nth) == Some(Outcome::Unauthorized);
     let mut rows = (0..messages.len()).filter(|&nth| messages[nth].entry().is_some());
-    if !rows.clone().any(is_unauthorized) {
-        return Ok(());
-    }
     let last: HashMap<_, _> = rows.clone().map(|nth| (messages[nth].subject, nth)).collect();
-    let finished = rows.find(|&nth| history.outcome(nth).is_none()).unwrap_or(messages.len());
-    tell("failures", finished, history, out, |nth| {
-        let text = "unauthorized: the key that signed it is not that of the account's member";
-        (is_unauthorized(nth) && last.get(&messages[nth].subject) == Some(&nth))
-            .then(|| Reason::new("SAFE", text))
+    let is_unfinished =
+        |&nth: &usize| history.outcome(nth).is_none() && !history.has_succeeded(nth);
+    let finished = rows.find(is_unfinished).unwrap_or(messages.len());
+    tell("failures", finished, history, out, |nth, subject| {
+        let is_last = last.get(&Some(subject)) == Some(&nth);
+        let reason = match (subject, history.outcome(nth)?) {
+            (Subject::Modification(reference), Outcome::Settled) => {
+                return Some(outgoing::completion(reference));
+            }
+            (Subject::Modification(_), outcome) => Reason::other(outcome),
+            // What was signed in another member's name is in no export of this member's.
+            (_, Outcome::Unauthorized) => Reason::new(
+                "SAFE",
+                "unauthorized: the key that signed it is not that of the account's member",
+            ),
+            _ => return None,
+        };
+        is_last.then(|| outgoing::rejection(subject, &reason))
     })
 }
 
@@ -57,17 +58,24 @@ fn tell(
     end: usize,
     history: &History,
     out: &Path,
-    reason: impl Fn(usize) -> Option<Reason>,
+    answer: impl Fn(usize, Subject) -> Option<Message>,
 ) -> Result<()> {
-    let Some(first) = history.messages.first() else { return Ok(()) };
-    let name = format!("{kind} of the journal that began at {} with {}", first.time, first.content);
+    let start = history.decisions.start.as_ref().map(|start| (&start.name, start.first));
+    let Some((name, first)) = start.or(history.decisions.old.name.as_ref().zip(Some(0))) else {
+        return Ok(());
+    };
+    let name = format!("{kind} of {name}");
     let mut outbox = Outbox::open(out)?;
     let told: usize = outbox.told(&name)?;
-    for nth in told..end {
-        if let Some((subject, reason)) = history.messages[nth].subject.zip(reason(nth)) {
-            outbox.add(&outgoing::rejection(subject, &reason))?;
+    for nth in told.max(first)..end {
+        if let Some(message) =
+            history.messages[nth].subject.and_then(|subject| answer(nth, subject))
+        {
+            outbox.add(&message)?;
         }
     }
-    outbox.commit(&name, &end.max(told))?;
+    if told < end {
+        outbox.commit(&name, &end)?;
+    }
     Ok(())
 }

@@ -4,17 +4,16 @@ use std::collections::{HashMap, HashSet};
 
 use tallyrun_iso20022::{
     incoming::{Reason, SettlementInstruction, Subject},
+    note::Run,
     trade_id,
 };
 use tallyrun_protocol::{
-    DatedInstruction, Instruction, NewMark, Outcome, PartyId, Reference, TradeId, Transaction,
+    DatedInstruction, Digest, Instruction, NewMark, Outcome, PartyId, Reference, TradeId,
+    Transaction,
 };
 
-use super::{
-    history::{History, Message, Run},
-    likeness::Particulars,
-    survey::Survey,
-};
+use super::{decisions::Message, history::History, likeness::Particulars};
+use crate::premises;
 
 /// What the ledger lets a member use once.
 pub(super) type Slot = (PartyId, PartyId, TradeId);
@@ -34,8 +33,8 @@ pub(super) struct Book {
     given_up: HashMap<Reference, usize>,
     /// Those of them that the request itself has ended, with nothing delivered.
     ended: HashSet<Reference>,
-    /// The `TxId`s for which a request has found nothing to cancel.
-    missed: HashSet<Reference>,
+    /// The obligations of foreign sides, whose trade ids are used too.
+    foreign: HashSet<(PartyId, Digest)>,
 }
 
 #[derive(Clone, Copy)]
@@ -56,29 +55,23 @@ pub(super) fn slot(side: &DatedInstruction) -> Slot {
 impl Book {
     pub(super) fn of(history: &History) -> Self {
         let mut book = Self::default();
+        let foreign = history.decisions.foreign.iter();
+        book.foreign.extend(foreign.map(|side| (side.member, side.obligation)));
         for (nth, message) in history.messages.iter().enumerate() {
             match (message.subject, message.instruction().zip(message.particulars())) {
                 (Some(Subject::Instruction(reference)), Some((&side, terms))) => {
-                    let failure = history.outcome(nth).filter(|it| it.is_failure());
-                    book.enter(reference, Sent { nth, run: message.run(), side, terms, failure });
+                    let failure = history.outcome(nth).filter(|outcome| outcome.is_failure());
+                    book.enter(reference, Sent { nth, run: message.run, side, terms, failure });
                 }
                 (Some(Subject::Cancellation(reference)), _)
                     if message.entry().is_some() && history.has_succeeded(nth) =>
                 {
                     book.given_up.insert(reference, nth);
-                    if history.outcome(nth) != Some(Outcome::Pending)
+                    if history.outcome(nth) == Some(Outcome::Settled)
                         && book.is_for_all_of(reference, message)
                     {
                         book.ended.insert(reference);
                     }
-                }
-                (Some(Subject::Cancellation(reference)), _)
-                    if matches!(
-                        history.outcome(nth),
-                        Some(Outcome::UnknownInstruction | Outcome::UnknownObligation)
-                    ) =>
-                {
-                    book.missed.insert(reference);
                 }
                 _ => {}
             }
@@ -114,9 +107,10 @@ impl Book {
         self.given_up.get(&reference).copied()
     }
 
-    /// Whether a request for it was accepted, or came too late.
-    pub(super) fn is_asked_for(&self, reference: Reference) -> bool {
-        self.given_up.contains_key(&reference) || self.missed.contains(&reference)
+    /// Whether a foreign side has had its trade id.
+    pub(super) fn is_foreign(&self, side: &Instruction) -> bool {
+        !self.foreign.is_empty()
+            && self.foreign.contains(&(side.member, premises::obligation_of(side)))
     }
 
     /// Its slot, if it was accepted, and has been neither replaced nor wholly cancelled by a request.
@@ -143,19 +137,19 @@ impl Book {
         &mut self,
         message: &SettlementInstruction,
         mut side: DatedInstruction,
-        survey: &Survey,
     ) -> DatedInstruction {
-        let count = self.counted.entry(slot(&side)).or_default();
+        let first = slot(&side);
+        let mut count = self.counted.get(&first).copied().unwrap_or(0);
         loop {
-            side.instruction.trade = trade_id::derived(&side, message.trade_date, *count)
+            side.instruction.trade = trade_id::derived(&side, message.trade_date, count)
                 .expect("the first id had this date");
-            if !self.holders.contains_key(&slot(&side))
-                && !self.spent.contains(&slot(&side))
-                && !survey.has_id_of(&side.instruction)
-            {
+            let is_used =
+                self.holders.contains_key(&slot(&side)) || self.spent.contains(&slot(&side));
+            if !is_used && !self.is_foreign(&side.instruction) {
+                self.counted.insert(first, count);
                 return side;
             }
-            *count += 1;
+            count += 1;
         }
     }
 

@@ -5,22 +5,26 @@ use std::{
     fs::{self, File},
     io::{self, ErrorKind, Read},
     path::Path,
-    time::{Duration, SystemTime},
 };
 
 use anyhow::{Context, Result};
 use rayon::prelude::*;
-use tallyrun_iso20022::incoming::{MAX_BYTES, Refusal, Request, Subject};
-use tallyrun_protocol::{Digest, Reference, printable};
+use tallyrun_iso20022::{
+    incoming::{MAX_BYTES, Refusal, Request, Subject},
+    note::{Facts, Run},
+};
+use tallyrun_protocol::{Digest, Reference, Timestamp, printable};
 
-use super::history::{Decision, Message, Run};
+use super::decisions::{Decision, Message, Row};
 use crate::output;
 
 pub(super) struct Arrival {
     pub file: String,
     pub content: Digest,
     pub request: Result<Request, Refusal>,
-    written: SystemTime,
+    pub identity: Digest,
+    /// Why it is neither to be sent nor to be rejected.
+    pub held_back: Option<String>,
     /// The place in the journal of the last decision on these bytes under this name, as [`recall`] found it.
     pub latest: Option<usize>,
 }
@@ -35,7 +39,7 @@ impl Arrival {
     pub(super) fn links(&self) -> &[Reference] {
         match &self.request {
             Ok(Request::Instruct(instruction)) => &instruction.earlier,
-            Ok(Request::Cancel(_)) => &[],
+            Ok(Request::Cancel(_) | Request::Hold(_)) => &[],
             Err(refusal) => &refusal.earlier,
         }
     }
@@ -44,72 +48,43 @@ impl Arrival {
         self.request.as_ref().is_err_and(|refusal| refusal.has_unclear_link)
     }
 
-    /// Or copied, which looks the same.
-    pub(super) fn is_rewritten_since(&self, request: &Message) -> bool {
-        let taken = SystemTime::UNIX_EPOCH + Duration::from_millis(request.time.0 + 1);
-        self.written > request.written.unwrap_or(taken)
+    pub(super) fn trade_date(&self) -> Option<Timestamp> {
+        match &self.request {
+            Ok(Request::Instruct(instruction)) => Some(instruction.trade_date),
+            Ok(Request::Cancel(_) | Request::Hold(_)) => None,
+            Err(refusal) => refusal.trade_date,
+        }
     }
 
     pub(super) fn decided(&self, decision: Decision, run: Run) -> Message {
-        Message {
-            time: tallyrun_client::now(),
-            run: Some(run),
-            file: self.file.clone(),
+        let facts = Facts {
+            run,
+            has_more: true,
+            identity: self.identity,
             content: self.content,
             subject: self.subject(),
-            decision,
-            own_cash: None,
-            refused_terms: None,
+            links: self.links().into(),
             has_unclear_link: self.has_unclear_link(),
             // Its writer may not have finished, and a member that is told would send the trade anew.
             is_silent: self.request.as_ref().is_err_and(|refusal| refusal.is_cut_off),
-            links: self.links().into(),
-            written: matches!(self.request, Ok(Request::Cancel(_))).then_some(self.written),
-            gone_by: None,
-            dropped_terms: None,
-            foreign_mark: None,
-        }
+            ..Facts::default()
+        };
+        Message { facts, file: self.file.clone(), decision, row: Row::Next }
     }
+}
+
+/// A request has no id of its own, so a message is known by its file's name and bytes.
+pub(super) fn identity(file: &str, content: Digest) -> Digest {
+    Digest::of("iso20022-file", &(content, file))
 }
 
 /// Brings each arrival's `latest` up to date.
-pub(super) fn recall(arrivals: &mut [Arrival], taken: &[Message]) {
-    let decided = taken
-        .iter()
-        .zip(0..)
-        .filter(|(message, _)| !message.is_dropped() && message.gone_by.is_none());
-    let known: HashMap<_, _> =
-        decided.map(|(message, nth)| ((&*message.file, message.content), nth)).collect();
+pub(super) fn recall(arrivals: &mut [Arrival], messages: &[Message]) {
+    let decided = messages.iter().zip(0..).filter(|(message, _)| !message.is_dropped());
+    let known: HashMap<_, _> = decided.map(|(message, nth)| (message.identity, nth)).collect();
     for arrival in arrivals {
-        arrival.latest = known.get(&(&*arrival.file, arrival.content)).copied();
+        arrival.latest = known.get(&arrival.identity).copied();
     }
-}
-
-pub(super) fn has(arrivals: &[Arrival], message: &Message) -> bool {
-    let found = arrivals.binary_search_by_key(&&message.file, |arrival| &arrival.file);
-    found.is_ok_and(|place| arrivals[place].content == message.content)
-}
-
-/// The places of the requests to cancel whose files have gone since the last run.
-pub(super) fn newly_gone(arrivals: &[Arrival], taken: &[Message]) -> Vec<usize> {
-    let has_gone = |message: &Message| {
-        matches!(message.subject, Some(Subject::Cancellation(_)))
-            && message.gone_by.is_none()
-            && !has(arrivals, message)
-    };
-    (0..taken.len()).filter(|&nth| has_gone(&taken[nth])).collect()
-}
-
-/// The links of the files that release 0.4.0 has taken, by the places of their messages.
-pub(super) fn unrecorded_links(
-    arrivals: &[Arrival],
-    taken: &[Message],
-) -> Vec<(usize, Vec<Reference>)> {
-    let known = arrivals.iter().filter_map(|arrival| Some((arrival.latest?, arrival.links())));
-    known
-        .filter(|&(nth, links)| taken[nth].links != links)
-        .map(|(nth, links)| (nth, links.into()))
-        .collect()
 }
 
 /// In the order of their names.
@@ -118,16 +93,14 @@ pub(super) fn read(folder: &Path) -> Result<Vec<Arrival>> {
     let read = |file: String| {
         let path = folder.join(&file);
         let mut bytes = Vec::with_capacity(8 << 10);
-        let written = File::open(&path).and_then(|file| {
-            (&file).take(MAX_BYTES as u64 + 1).read_to_end(&mut bytes)?;
-            Ok(file.metadata()?.modified()?.max(SystemTime::UNIX_EPOCH))
-        });
-        let written = match written {
+        let read = File::open(&path).map(|file| file.take(MAX_BYTES as u64 + 1));
+        match read.and_then(|mut file| file.read_to_end(&mut bytes)) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             read => read.with_context(|| format!("cannot read {}", path.display()))?,
         };
         let content = Digest::of_bytes("iso20022-message", &bytes);
-        Ok(Some(Arrival { file, content, request: Request::parse(&bytes), written, latest: None }))
+        let (identity, request) = (identity(&file, content), Request::parse(&bytes));
+        Ok(Some(Arrival { file, content, identity, request, held_back: None, latest: None }))
     };
     names.into_par_iter().filter_map(|file| read(file).transpose()).collect()
 }

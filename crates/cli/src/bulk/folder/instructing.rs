@@ -6,47 +6,40 @@ use std::{
 };
 
 use anyhow::Result;
-use tallyrun_iso20022::incoming::{Reason, Request, SettlementInstruction};
+use tallyrun_iso20022::{
+    incoming::{Reason, Request, SettlementInstruction},
+    note::Run,
+};
 use tallyrun_protocol::{
-    AssetId, DatedInstruction, Digest, Entry, Outcome, Reference, Timestamp, Transaction,
+    DatedInstruction, Digest, Entry, Outcome, Reference, Timestamp, Transaction,
 };
 
 use super::{
     book::{Book, Sent, Slot, slot},
-    doubt::{self, Doubts},
-    history::{Decision, History, Message, Run},
+    decisions::{Decision, Message},
+    history::History,
     inbox::Arrival,
     intents::{Intents, Thread},
     likeness::{Particulars, Retry, Rivals},
-    note::Note,
-    survey::Survey,
     terms::{Due, Vocabulary},
     waivers::{self, Standing},
 };
 use crate::session::Session;
 
 const TXID_IS_USED: &str = "TxId: an instruction with other terms has had it; use a new one";
-const WAS_REJECTED: &str = "it was rejected in a run that this journal lacks, as before its loss; remove it, or if it \
-                            is still meant, run --again";
 
 /// What stays the same throughout a run.
 pub(super) struct Instructor<'a> {
     pub run: Run,
     pub session: &'a Session,
     pub vocabulary: &'a Vocabulary,
-    pub survey: &'a Survey,
-    pub note: &'a Note,
-    /// The member asks for another try of what was rejected.
-    pub again: bool,
     /// As [`super::tolerance::amounts`] gives them.
     pub amounts_to_take: HashMap<Digest, u64>,
-    pub tolerances: HashMap<AssetId, u64>,
     /// The member says that it has corrected no rejected instruction without a link.
     pub are_uncorrected: bool,
 }
 
-/// What becomes of a correction that would stand beside a live side of its trade, and of an instruction that needs the
-/// result of an identical one.
+/// What becomes of a correction that would stand beside a live side of its trade.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum IfBlocked {
     /// This run's requests to cancel are yet to be sent.
@@ -59,7 +52,6 @@ struct Candidate<'a> {
     /// Its place among those that are due.
     place: usize,
     file: &'a str,
-    content: Digest,
     message: &'a SettlementInstruction,
     side: DatedInstruction,
     terms: Particulars,
@@ -84,11 +76,8 @@ impl Instructor<'_> {
             due.iter().map(|due| due.terms.as_ref().err().cloned().map(Decision::Refused)),
         );
         let mut left = Candidate::all(due, &intents, &book);
-        let doubts = Doubts::of(self.survey, &intents, &book);
         left.retain(|it| {
-            decisions[it.place] = self
-                .if_foreign(it, &book)
-                .or_else(|| self.unless_newest(it, &intents, &book, &doubts));
+            decisions[it.place] = self.unless_newest(it, &intents, &book);
             decisions[it.place].is_none()
         });
         let ties = ties(&left, &book);
@@ -107,16 +96,7 @@ impl Instructor<'_> {
         let references = live.values().flatten().map(|&(reference, _)| reference);
         let standings = match if_blocked {
             IfBlocked::Wait => HashMap::new(),
-            IfBlocked::Refuse => {
-                waivers::standings(references, &book, self.survey, self.session).await?
-            }
-        };
-        // Only the ledger's answer to the first of identical trades shows whether pruned ones have used their numbers.
-        let mut numbered = HashSet::new();
-        let mut follows_a_twin = |it: &Candidate| {
-            self.survey.may_miss(Some(it.terms.settle_at()))
-                && !it.terms.has_common_id()
-                && !numbered.insert(it.terms.numbered())
+            IfBlocked::Refuse => waivers::standings(references, &book, self.session).await?,
         };
         let mut left = left.iter().peekable();
         let mut messages = Vec::with_capacity(due.len());
@@ -127,7 +107,6 @@ impl Instructor<'_> {
                 match live.get(&it.thread.trade).and_then(|live| it.blocked_by(live, &standings)) {
                     Some(_) if if_blocked == IfBlocked::Wait => None,
                     Some(reason) => Some(Decision::Refused(reason)),
-                    None if if_blocked == IfBlocked::Wait && follows_a_twin(it) => None,
                     None => Some(self.take(it, history.messages.len() + messages.len(), &mut book)),
                 }
             });
@@ -137,27 +116,12 @@ impl Instructor<'_> {
         Ok(messages)
     }
 
-    /// If the ledger has its `TxId` from elsewhere, the ledger itself is to call it a duplicate.
-    fn if_foreign(&self, it: &Candidate, book: &Book) -> Option<Decision> {
-        let reference = it.message.reference;
-        let foreign = self.survey.under(reference, &it.thread.trade_dates());
-        if foreign.is_empty() || book.latest(reference).is_some_and(|sent| sent.failure.is_none()) {
-            return None;
-        }
-        let tolerance = self.tolerances.get(&it.side.dated.currency).copied().unwrap_or(0);
-        Some(match foreign.iter().find_map(|foreign| doubt::repeat(foreign, it.side, tolerance)) {
-            Some(side) => row(side, reference),
-            None => Decision::Refused(Reason::new("REFE", TXID_IS_USED)),
-        })
-    }
-
     /// Nothing, if this is what the member wants of its trade, and the ledger does not have it yet.
     fn unless_newest<'a>(
         &self,
         it: &Candidate<'a>,
         intents: &Intents<'a>,
         book: &Book,
-        doubts: &Doubts,
     ) -> Option<Decision> {
         let refused = |code, text: String| Some(Decision::Refused(Reason::new(code, text)));
         let fits = |request: &_| self.vocabulary.contradiction(request, &it.side, None).is_none();
@@ -169,15 +133,6 @@ impl Instructor<'_> {
             (Some(sent), ..) if sent.terms != it.terms => refused("REFE", TXID_IS_USED.into()),
             (Some(sent), ..) if sent.failure.is_none() || successor.or(withdrawal).is_some() => {
                 Some(Decision::Repeats(sent.nth))
-            }
-            (_, Some(file), _) | (_, _, Some(file)) if doubts.may_have_settled(it.thread) => {
-                refused(
-                    "OTHR",
-                    format!(
-                        "it is held back for {file}, and validators have pruned the notices that would show \
-                     whether it was sent before and has settled; look in your export"
-                    ),
-                )
             }
             (_, Some(file), _) => refused(
                 "REFE",
@@ -193,12 +148,12 @@ impl Instructor<'_> {
                      new TxId"
                 ),
             ),
-            (_, None, None) => self.doubt(it, intents, doubts).map(Decision::Refused),
+            (_, None, None) => self.doubt(it, intents).map(Decision::Refused),
         }
     }
 
-    fn doubt(&self, it: &Candidate, intents: &Intents, doubts: &Doubts) -> Option<Reason> {
-        // No later survey would look back so far.
+    fn doubt(&self, it: &Candidate, intents: &Intents) -> Option<Reason> {
+        // A fence relies on this if the latest trade date is lost.
         if it.terms.trade_date() > self.session.client.now() + Timestamp::DAY_MS {
             let text =
                 "TradDt: it is later than tomorrow; mend it, or run --again on the day before";
@@ -212,19 +167,7 @@ impl Instructor<'_> {
         });
         let remedy =
             "use a new TxId, and name the instruction that is live, or none if there is none";
-        let by_link =
-            unknown.or(unclear).map(|it| Reason::new("INVL", format!("Lnkgs: {it}; {remedy}")));
-        let by_rival = || doubts.unless_uncorrected(it.thread).filter(|_| !self.are_uncorrected);
-        // With pruned notices, only the ledger's answer to this one shows whether it, or a twin, has settled.
-        let heeds_the_note = !self.again && !self.survey.may_miss(None);
-        let is_forgotten =
-            it.age == self.run && heeds_the_note && self.note.has_rejected(it.content);
-        let by_note = || is_forgotten.then(|| Reason::other(WAS_REJECTED));
-        doubts
-            .refusal(it.thread, it.terms, it.amends)
-            .or(by_link)
-            .or_else(by_rival)
-            .or_else(by_note)
+        unknown.or(unclear).map(|cause| Reason::new("INVL", format!("Lnkgs: {cause}; {remedy}")))
     }
 
     fn doubtful_retries(
@@ -275,7 +218,7 @@ impl Instructor<'_> {
             // Another id would double the trade.
             Some(sent) => Ok(sent.side),
             None if it.message.common_id.is_some() => book.with_common_id(it.side, it.amends),
-            None => Ok(book.with_free_id(it.message, it.side, self.survey)),
+            None => Ok(book.with_free_id(it.message, it.side)),
         };
         side.map_or_else(Decision::Refused, |mut side| {
             if let Some(&cash) = self.amounts_to_take.get(&it.side.id()) {
@@ -308,11 +251,10 @@ impl<'a> Candidate<'a> {
         let (terms, age) = (Particulars::of(&side), thread.age(due.arrival));
         let holder = message.common_id.and(book.holder(&side));
         let amends = holder.is_some_and(|holder| intents.corrects(thread, holder));
-        let Arrival { file, content, .. } = due.arrival;
-        Some(Self { place, file, content: *content, message, side, terms, thread, age, amends })
+        Some(Self { place, file: &due.arrival.file, message, side, terms, thread, age, amends })
     }
 
-    /// What the ledger has under its `TxId`. It may have one that it called a duplicate, whose notices are pruned.
+    /// What the ledger has under its `TxId`. One that it called a duplicate may be there from elsewhere.
     fn on_the_ledger(&self, book: &Book) -> Option<Sent> {
         let sent = book.latest(self.message.reference).copied();
         sent.filter(|sent| matches!(sent.failure, None | Some(Outcome::DuplicateInstruction)))
@@ -334,8 +276,7 @@ impl<'a> Candidate<'a> {
             let remedy = match standings.get(other).unwrap_or(&Standing::Wanted) {
                 Standing::Cancelled => return None,
                 Standing::Wanted => {
-                    "cancel that, unless it has settled; if it has expired or is another trade, use a new \
-                     TxId and no link"
+                    "cancel that; if this is another trade, use a new TxId and no link"
                 }
                 Standing::Asked => {
                     "that can settle until the counterparty cancels it too; once it has, run --again"

@@ -6,15 +6,15 @@
 
 use std::collections::{HashMap, HashSet};
 
-use tallyrun_iso20022::incoming::{CancellationRequest, Request, Subject};
-use tallyrun_protocol::{Digest, Reference, Timestamp};
+use tallyrun_iso20022::{
+    incoming::{CancellationRequest, Request, Subject},
+    note::Run,
+};
+use tallyrun_protocol::{Digest, Reference};
 
 use super::{
-    cancelling::CONTRADICTS,
-    history::{Decision, History, Run},
-    inbox::Arrival,
-    likeness::Particulars,
-    terms::Due,
+    cancelling::CONTRADICTS, decisions::Decision, history::History, inbox::Arrival,
+    likeness::Particulars, terms::Due,
 };
 
 #[derive(Default)]
@@ -111,17 +111,15 @@ impl<'a> Intents<'a> {
                 (Some(Subject::Instruction(reference)), Decision::Dropped) => {
                     self.thread_mut(reference).first_run.get_or_insert(age);
                 }
-                (Some(Subject::Instruction(reference)), decision) => {
+                (Some(Subject::Instruction(reference)), _) => {
                     let terms = message.particulars();
                     let version = Version { file, content: message.content, age, terms };
                     self.thread_mut(reference).add(version);
                     self.link(reference, &message.links, file);
-                    // Release 0.4.0 recorded only the reason.
-                    self.thread_mut(reference).has_unclear_link |= message.has_unclear_link
-                        || matches!(decision, Decision::Refused(it) if it.text.contains("PrcgPos"));
+                    self.thread_mut(reference).has_unclear_link |= message.has_unclear_link;
                 }
                 (None, _) => self.hold_back(&message.links, file),
-                (_, Decision::Dropped) => {}
+                (Some(Subject::Modification(_)), _) | (_, Decision::Dropped) => {}
                 (_, Decision::Refused(reason)) if reason.code == CONTRADICTS => {}
                 (Some(Subject::Cancellation(reference)), _) => {
                     let request = Withdrawal { file, age, unchecked: None };
@@ -249,14 +247,6 @@ impl<'a> Thread<'a> {
     /// Of the versions that could be understood.
     pub(super) fn terms(&self) -> impl Iterator<Item = Particulars> {
         self.versions.iter().filter_map(|version| version.terms)
-    }
-
-    pub(super) fn is_a_correction(&self) -> bool {
-        !self.originals.is_empty()
-    }
-
-    pub(super) fn trade_dates(&self) -> Vec<Timestamp> {
-        self.terms().map(|terms| terms.trade_date()).collect()
     }
 
     /// Of an instruction that is due.

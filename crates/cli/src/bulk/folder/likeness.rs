@@ -5,10 +5,10 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use tallyrun_iso20022::trade_id;
+use tallyrun_iso20022::{note::Run, trade_id};
 use tallyrun_protocol::{DatedInstruction, PartyId, Reference, Side, Timestamp};
 
-use super::{book::Book, history::Run, intents::Intents};
+use super::{book::Book, intents::Intents};
 
 const NUMBERS: usize = 10;
 
@@ -33,7 +33,7 @@ impl Particulars {
             instruction.cash,
             dated.settle_at.0,
             trade_id::day(&instruction.trade).map_or(0, |date| date.0),
-            dated.whole.into(),
+            u64::from(dated.whole) + 2 * u64::from(dated.withheld),
         ];
         let common_id = trade_id::common_id(&instruction.trade).and_then(|id| id.parse().ok());
         Self { member: Some(instruction.member), numbers, common_id }
@@ -57,10 +57,10 @@ impl Particulars {
         self.common_id.is_some()
     }
 
-    /// The same for all trades that are numbered together: a derived id has neither the account nor `whole`.
+    /// The same for all trades that are numbered together: a derived id has neither the account nor the conditions.
     pub(super) fn numbered(mut self) -> Self {
-        let [account, .., whole] = &mut self.numbers;
-        (*account, *whole) = (0, 0);
+        let [account, .., conditions] = &mut self.numbers;
+        (*account, *conditions) = (0, 0);
         self
     }
 

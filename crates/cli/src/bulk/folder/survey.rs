@@ -1,219 +1,236 @@
-//! What the ledger holds of a member that this journal has not signed.
+//! Looks for signs that a journal without turns is not whole. It decides nothing.
 //!
-//! Any journal may be a new one in place of a lost one, or an old copy, and nothing in it tells. So each run that has
-//! something to decide asks the ledger first. A *foreign* side is never taken over. It only puts trades in doubt.
+//! Such a journal may be a new one in place of a lost one, or an old copy, and nothing in it tells. The best sign is a
+//! *foreign* side: one that looks like a folder's, and that the journal has not signed.
 
-use std::{
-    collections::{BTreeSet, HashMap, HashSet},
-    ops::Range,
-    time::Duration,
-};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use anyhow::{Context, Result};
-use serde::{Deserialize, Serialize};
-use tallyrun_client::{Failure, NoticeFollower, ReadError};
-use tallyrun_iso20022::{
-    incoming::{Request, Subject},
-    trade_id,
-};
+use serde::Deserialize;
+use tallyrun_client::{Failure, ReadError};
+use tallyrun_export::DatabaseUrl;
+use tallyrun_iso20022::{incoming::Subject, note::Foreign, trade_id};
 use tallyrun_protocol::{
-    Checkpoint, DatedEnd, DatedInstruction, Digest, Height, Instruction, Mark, PartyId, Reference,
-    Timestamp,
+    Checkpoint, DatedEnd, DatedInstruction, Digest, Height, Mark, Obligation, Outcome, PartyId,
+    Reference, Timestamp, TradeId,
     api::{Code, Whose},
 };
+use tallyrun_sender::{Fate, SeriesId};
 
 use super::{
-    history::{History, Run},
-    inbox::Arrival,
-    intents::{Intents, Thread},
-    likeness::Particulars,
-    terms::Due,
+    Folder, book::Book, cancelling::DueRequest, history::History, inbox::Arrival, intents::Intents,
+    likeness::Particulars, terms::Due, traces,
 };
 use crate::{premises, session::Session};
 
 /// Each finds the oldest notice, which is the next to be pruned.
 const MOST_SEARCHES: usize = 8;
 
-/// A side that the ledger has accepted, but not from this journal.
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Foreign {
-    member: PartyId,
-    pub(super) reference: Reference,
-    /// The one that it has become, or would.
-    pub(super) obligation: Digest,
-    /// Unless only that obligation is left of it.
-    pub(super) side: Option<DatedInstruction>,
-    /// The first run after the one that found it. Nothing, while that one lasts.
-    #[serde(skip)]
-    known_from: Option<Run>,
-}
-
-impl Foreign {
-    /// Adds those of one line of the journal, which has so many messages before that.
-    pub(crate) fn append(all: &mut Vec<Self>, line: Vec<Self>, messages: usize) {
-        all.extend(line.into_iter().map(|it| Self { known_from: Some(Run(messages)), ..it }));
-    }
-
-    fn trade_date(&self) -> Option<Timestamp> {
-        trade_id::day(&self.side?.instruction.trade)
-    }
+#[derive(Default)]
+pub(super) struct Findings {
+    /// The first sign, in words.
+    pub doubt: Option<String>,
+    /// Those that may be of the folder's trades.
+    pub foreign: Vec<Foreign>,
+    /// The latest trade date of the other foreign sides.
+    pub earlier: Option<Timestamp>,
 }
 
 #[derive(Default)]
-pub(super) struct Survey {
-    foreign: HashMap<Reference, Vec<Foreign>>,
-    /// The obligations of those, and all whose sides are unknown, with the member.
-    used: HashSet<(PartyId, Digest)>,
-    /// By trade date: the reference of an obligation whose side is pruned, and of which no message speaks.
-    unexplained: HashMap<Timestamp, Reference>,
-    /// By trade date: the one that was found last.
-    latest: HashMap<Timestamp, Foreign>,
-    /// The ids of the sides that are the journal's own or among the foreign ones, and of their obligations.
-    known: HashSet<Digest>,
-    /// The ids of the sides that were cancelled or have expired.
-    unmatched: HashSet<Digest>,
-    /// The obligations that have ended.
+struct Survey {
+    foreign: Vec<Foreign>,
+    /// The ids of the sides that need no further look, and their obligations, each with its member.
+    known: HashSet<(PartyId, Digest)>,
     ended: HashSet<Digest>,
-    /// When a member has waived or stopped an obligation.
-    marked: HashMap<(PartyId, Digest), BTreeSet<Height>>,
-    /// If notices are pruned: the time up to which a trade may have settled unseen.
-    blind_until: Option<Timestamp>,
+    /// By member and obligation: when it got the mark that it has, or else the one that was taken back.
+    marked: HashMap<(PartyId, Digest), Height>,
+    withdrawn: HashMap<(PartyId, Digest), Height>,
+    is_pruned: bool,
+}
+
+/// For the trades of what is due, or for all if the folder is `joining` a series.
+pub(super) async fn take(
+    Folder { path, args, arrivals, session, .. }: &Folder<'_>,
+    (due, requests): (&[Due<'_>], &[DueRequest<'_>]),
+    history: &History<'_>,
+    joining: Option<&SeriesId>,
+) -> Result<Findings> {
+    let (now, book) = (session.client.now(), Book::of(history));
+    let intents = Intents::of(history, arrivals, due, history.decisions.next_run());
+    let trade = |arrival: &Arrival| Some(intents.find(arrival.subject()?.reference())?.trade);
+    let files = due.iter().map(|due| due.arrival).chain(requests.iter().map(|due| due.arrival));
+    let trades: HashSet<_> = files.clone().filter_map(trade).collect();
+    let threads = intents.threads().iter().filter(|thread| trades.contains(&thread.trade));
+    let terms = Vec::from_iter(threads.clone().flat_map(|thread| thread.terms()));
+    let mut members = BTreeSet::from_iter(terms.iter().filter_map(Particulars::member));
+    let mut days = Vec::from_iter(terms.iter().map(Particulars::trade_date));
+    if let Some(series) = joining {
+        members.insert(series.party);
+        days.extend(arrivals.iter().filter_map(Arrival::trade_date));
+        days.extend(book.all().map(|(_, sent)| sent.terms.trade_date()).max());
+    }
+    let first_day =
+        days.into_iter().fold(Timestamp(now.0 - now.0 % Timestamp::DAY_MS), Timestamp::min);
+
+    let mut survey = Survey::default();
+    let accepted = (0..history.messages.len()).filter(|&nth| history.has_succeeded(nth));
+    for side in accepted.filter_map(|nth| history.messages[nth].instruction()) {
+        let ids = [side.id(), premises::obligation_of(&side.instruction)];
+        survey.known.extend(ids.map(|id| (side.instruction.member, id)));
+    }
+    survey
+        .known
+        .extend(history.decisions.foreign.iter().map(|side| (side.member, side.obligation)));
+    for found in &history.decisions.old.found {
+        found.side.inspect(|&side| survey.meet(found.reference, side));
+    }
+    for member in members {
+        let read = survey.read(member, first_day, joining.is_some(), session).await;
+        read.context("cannot find out whether these trades were instructed before")?;
+        if let Some(url) = args.folder.postgres.as_ref().filter(|_| joining.is_some()) {
+            survey.read_the_export(member, url, session).await?;
+        }
+    }
+    let mut recorded: HashSet<_> = history.decisions.foreign.iter().copied().collect();
+    let news = survey.foreign.iter().copied().filter(|&side| recorded.insert(side));
+    // An earlier folder may have had the same `TxId`s.
+    let (foreign, others): (Vec<_>, Vec<_>) = news.partition(|side| {
+        side.trade_date >= first_day
+            || book.latest(side.reference).is_some()
+            || intents.find(side.reference).is_some() && !survey.ended.contains(&side.obligation)
+    });
+    let by_side = foreign.first().map(|side| {
+        format!("the ledger has instructions that this journal lacks, such as {:?}", side.reference)
+    });
+
+    let traces = traces::read(path, session)?;
+    let contents: HashSet<_> = history.messages.iter().map(|message| message.content).collect();
+    let mut accepted_at = HashMap::new();
+    for (nth, message) in
+        history.messages.iter().enumerate().filter(|(nth, _)| history.has_succeeded(*nth))
+    {
+        if let Some((_, Fate::Certified { height, .. })) = history.sent(nth) {
+            accepted_at.insert(message.subject, height);
+        }
+    }
+    let was_withdrawn = |DueRequest { arrival, request, .. }: &&DueRequest| {
+        let Some(sent) = book.latest(request.reference) else { return false };
+        let id = premises::obligation_of(&sent.side.instruction);
+        let last = accepted_at.get(&Some(Subject::Cancellation(request.reference)));
+        survey.withdrawn.get(&(sent.side.instruction.member, id)) > last
+            || arrival.latest.is_none()
+                && traces.contains(&traces::of_request(&arrival.file, arrival.content, id))
+    };
+    let by_request = requests.iter().find(was_withdrawn).map(|due| {
+        format!(
+            "{} may be a request that this journal lacks, and that was withdrawn",
+            due.arrival.file
+        )
+    });
+    let by_trace = files
+        .clone()
+        .find(|file| traces.contains(&file.content) && !contents.contains(&file.content));
+    let by_trace =
+        by_trace.map(|file| format!("{} was rejected in a run that this journal lacks", file.file));
+
+    // Nothing shows a trade that has settled. The ledger takes the same trade id only once, but another `TxId` of the
+    // trade, or another of identical trades, gets another id.
+    let mut twins = HashMap::<_, usize>::new();
+    let duplicates =
+        book.all().filter(|(_, sent)| sent.failure == Some(Outcome::DuplicateInstruction));
+    let unsent = due.iter().filter_map(|due| due.terms.as_ref().ok()).map(Particulars::of);
+    for terms in duplicates.map(|(_, sent)| sent.terms).chain(unsent) {
+        *twins.entry(terms.numbered()).or_default() += usize::from(!terms.has_common_id());
+    }
+    let mut sizes = HashMap::<_, usize>::new();
+    threads.clone().for_each(|thread| *sizes.entry(thread.trade).or_default() += 1);
+    let unaccepted = |reference| book.latest(reference).is_none_or(|sent| sent.failure.is_some());
+    let unseen =
+        threads.filter(|thread| survey.is_pruned && unaccepted(thread.reference)).find(|thread| {
+            let is_ambiguous = |terms: Particulars| {
+                joining.is_some()
+                    || sizes[&thread.trade] > 1
+                    || twins.get(&terms.numbered()) > Some(&1)
+            };
+            thread.terms().any(|terms| terms.settle_at() <= now && is_ambiguous(terms))
+        });
+    let by_pruning = unseen.map(|thread| {
+        format!(
+            "validators have pruned the notices that would show whether {:?} has settled",
+            thread.reference
+        )
+    });
+    let earlier = others.iter().map(|side| side.trade_date).max();
+    Ok(Findings { doubt: by_side.or(by_request).or(by_trace).or(by_pruning), foreign, earlier })
 }
 
 impl Survey {
-    /// For the trades of the instructions that are `due`, and of these `requests` to cancel.
-    pub(super) async fn take(
-        (due, requests): (&[Due<'_>], &[Reference]),
-        arrivals: &[Arrival],
-        history: &History<'_>,
-        recorded: &[Foreign],
-        session: &Session,
-    ) -> Result<Self> {
-        if due.is_empty() && requests.is_empty() {
-            return Ok(Self::default());
-        }
-        let intents = Intents::of(history, arrivals, due, Run(history.messages.len()));
-        let scope = scope((due, requests), arrivals, &intents, session.client.now());
-        Self::within(scope, &intents, history, recorded, session).await
-    }
-
-    /// For instructions of the journal that have these terms.
-    pub(super) async fn of_terms(
-        terms: &[&Particulars],
-        history: &History<'_>,
-        recorded: &[Foreign],
-        session: &Session,
-    ) -> Result<Self> {
-        let Some(first_day) = terms.iter().map(|it| it.trade_date()).min() else {
-            return Ok(Self::default());
-        };
-        let members = terms.iter().filter_map(|it| it.member()).collect();
-        let intents = Intents::of(history, &[], &[], Run(history.messages.len()));
-        Self::within((members, first_day), &intents, history, recorded, session).await
-    }
-
-    async fn within(
-        (members, first_day): (BTreeSet<PartyId>, Timestamp),
-        intents: &Intents<'_>,
-        history: &History<'_>,
-        recorded: &[Foreign],
-        session: &Session,
-    ) -> Result<Self> {
-        let mut survey = Self::default();
-        let accepted = (0..history.messages.len()).filter(|&nth| history.has_succeeded(nth));
-        for side in accepted.filter_map(|nth| history.messages[nth].instruction()) {
-            survey.known.extend([side.id(), premises::obligation_of(&side.instruction)]);
-        }
-        recorded.iter().for_each(|foreign| survey.add(foreign.clone()));
-        for member in members {
-            let read = survey.read(member, first_day, intents, session).await;
-            read.context("cannot find out whether these trades were instructed before")?;
-        }
-        Ok(survey)
-    }
-
     /// In the order of a side's life, so that one which moves on meanwhile is met later.
     async fn read(
         &mut self,
         member: PartyId,
         first_day: Timestamp,
-        intents: &Intents<'_>,
-        Session { client, timeout, .. }: &Session,
+        is_joining: bool,
+        session @ Session { client, timeout, .. }: &Session,
     ) -> Result<()> {
         for pending in client.agreed_pending_sides(member, Whose::Own, |_| true, *timeout).await? {
-            if let Some(dated) = pending.dated {
-                self.meet(pending.reference, pending.instruction.dated(dated));
-            }
+            pending
+                .dated
+                .inspect(|&dated| self.meet(pending.reference, pending.instruction.dated(dated)));
         }
         // In the east, the trade date begins before its midnight in UTC.
         let is_reached = |block: &Checkpoint| block.time + Timestamp::DAY_MS >= first_day;
-        let mut searches = 0;
-        let is_whole = loop {
+        for searches in 1.. {
             let span = client.agreed_notices_since(member, is_reached, *timeout).await?;
-            searches += 1;
-            let notices = client.notices(member, span.numbers.start);
-            match self.follow(member, notices, span.numbers, *timeout).await {
-                Err(error) if is_pruned(&error) && searches < MOST_SEARCHES => {}
-                read => break read.map(|()| span.is_whole)?,
+            self.is_pruned |= !span.is_whole;
+            match self.follow(member, span.numbers, session).await {
+                Err(ReadError::Refused(why) | ReadError::TimedOut(Some(Failure::Refused(why))))
+                    if why.code == Code::Pruned && searches < MOST_SEARCHES => {}
+                read => {
+                    read?;
+                    break;
+                }
             }
-        };
-        if is_whole {
+        }
+        if !self.is_pruned && !is_joining {
             return Ok(());
         }
         for listed in client.agreed_obligations_of(member, *timeout).await? {
+            let Obligation { id, trade, .. } = listed.obligation;
             let references = [listed.low_reference, listed.high_reference];
-            let obligation = listed.obligation.id;
-            let is_known = self.known.contains(&obligation);
-            for (side, reference) in listed.obligation.sides().into_iter().zip(references) {
-                if side.member != member || is_known {
-                    continue;
-                }
-                if intents.find(reference).is_some() {
-                    self.add(Foreign {
-                        member,
-                        reference,
-                        obligation,
-                        side: None,
-                        known_from: None,
-                    });
-                } else {
-                    self.used.insert((member, obligation));
-                    let day = listed.obligation.trade.as_ref().and_then(trade_id::day);
-                    self.unexplained.extend(day.map(|day| (day, reference)));
-                }
+            let sides = listed.obligation.sides().into_iter().zip(references);
+            for ((_, reference), trade) in
+                sides.filter(|(side, _)| side.member == member).zip(trade)
+            {
+                self.meet_the_rest(member, reference, trade, id);
             }
         }
-        self.blind_until = Some(client.now());
         Ok(())
     }
 
     async fn follow(
         &mut self,
         member: PartyId,
-        mut notices: NoticeFollower,
-        numbers: Range<u64>,
-        within: Duration,
+        numbers: std::ops::Range<u64>,
+        Session { client, timeout, .. }: &Session,
     ) -> Result<(), ReadError> {
-        let mut marks = HashMap::new();
+        let mut notices = client.notices(member, numbers.start);
         for _ in numbers {
-            let certified = notices.next(within).await?;
+            let certified = notices.next(*timeout).await?;
             for event in &certified.notice.events {
                 if let Some((end, &side)) = event.instruction() {
                     self.meet(event.reference, side);
                     if matches!(end, DatedEnd::Cancelled | DatedEnd::Expired) {
-                        self.unmatched.insert(side.id());
+                        self.ended.insert(premises::obligation_of(&side.instruction));
                     }
                 } else if let Some((change, owed)) = event.obligation() {
-                    let mark = premises::mark_of(owed, member);
-                    if change.ends(owed) {
-                        self.ended.insert(owed.id);
-                    } else if mark == Mark::None {
-                        marks.remove(&owed.id);
-                    } else if marks.insert(owed.id, mark) != Some(mark) {
-                        self.marked
-                            .entry((member, owed.id))
-                            .or_default()
-                            .insert(certified.height());
+                    self.ended.extend(change.ends(owed).then_some(owed.id));
+                    let key = (member, owed.id);
+                    if premises::mark_of(owed, member) == Mark::None {
+                        self.withdrawn.extend(self.marked.remove_entry(&key));
+                    } else {
+                        self.withdrawn.remove(&key);
+                        self.marked.entry(key).or_insert(certified.height());
                     }
                 }
             }
@@ -221,103 +238,59 @@ impl Survey {
         Ok(())
     }
 
-    fn meet(&mut self, reference: Reference, side: DatedInstruction) {
-        if trade_id::may_be_of_a_message(&side) && !self.known.contains(&side.id()) {
-            let obligation = premises::obligation_of(&side.instruction);
-            let member = side.instruction.member;
-            self.add(Foreign { member, reference, obligation, side: Some(side), known_from: None });
+    async fn read_the_export(
+        &mut self,
+        member: PartyId,
+        url: &DatabaseUrl,
+        session: &Session,
+    ) -> Result<()> {
+        #[derive(Deserialize)]
+        struct Side {
+            reference: Option<Reference>,
+            counterparty: PartyId,
+            trade: TradeId,
         }
+        let export = url.database()?.read(&session.client, Some(member), session.timeout).await?;
+        let query = format!(
+            "SELECT reference, counterparty, trade FROM written_dated_instructions WHERE member = {member} AND id IS NOT NULL"
+        );
+        for Side { reference, counterparty, trade } in export.rows(&query).await? {
+            let id = Obligation::id_of_trade([member, counterparty], trade);
+            self.meet_the_rest(member, reference.unwrap_or_default(), trade, id);
+        }
+        export.close().await;
+        Ok(())
     }
 
-    fn add(&mut self, foreign: Foreign) {
-        self.known.extend(foreign.side.map(|side| side.id()));
-        self.known.insert(foreign.obligation);
-        self.used.insert((foreign.member, foreign.obligation));
-        self.latest.extend(foreign.trade_date().map(|day| (day, foreign.clone())));
-        self.foreign.entry(foreign.reference).or_default().push(foreign);
+    fn meet(&mut self, reference: Reference, side: DatedInstruction) {
+        let (member, obligation) =
+            (side.instruction.member, premises::obligation_of(&side.instruction));
+        self.known.insert((member, obligation));
+        let is_new = self.known.insert((member, side.id())) && trade_id::may_be_of_a_message(&side);
+        let trade_date = trade_id::day(&side.instruction.trade).filter(|_| is_new);
+        self.foreign.extend(trade_date.map(|trade_date| Foreign {
+            member,
+            reference,
+            trade_date,
+            obligation,
+        }));
     }
 
-    pub(super) fn all(&self) -> impl Iterator<Item = &Foreign> {
-        self.foreign.values().flatten()
+    /// Of this side, only the trade id is known.
+    fn meet_the_rest(
+        &mut self,
+        member: PartyId,
+        reference: Reference,
+        trade: TradeId,
+        obligation: Digest,
+    ) {
+        let trade_date = trade_id::day(&trade).filter(|day| day.0 % Timestamp::DAY_MS == 0);
+        let trade_date = trade_date.filter(|_| self.known.insert((member, obligation)));
+        self.foreign.extend(trade_date.map(|trade_date| Foreign {
+            member,
+            reference,
+            trade_date,
+            obligation,
+        }));
     }
-
-    /// Those that the journal is yet to record.
-    pub(super) fn news(&self) -> Vec<Foreign> {
-        self.all().filter(|it| it.known_from.is_none()).cloned().collect()
-    }
-
-    /// Those with this `TxId`, but for any that is known to be of none of these trade dates: an earlier folder may have
-    /// had the same `TxId`s.
-    pub(super) fn under(&self, reference: Reference, days: &[Timestamp]) -> Vec<&Foreign> {
-        let may_be_it = |it: &&Foreign| {
-            days.is_empty() || it.trade_date().is_none_or(|day| days.contains(&day))
-        };
-        self.foreign.get(&reference).into_iter().flatten().filter(may_be_it).collect()
-    }
-
-    /// One with this trade date that was not yet known in that run.
-    pub(super) fn found_since(&self, run: Run, day: Timestamp) -> Option<&Foreign> {
-        self.latest.get(&day).filter(|it| it.known_from.is_none_or(|known| run < known))
-    }
-
-    /// Whether a foreign side has had its trade id.
-    pub(super) fn has_id_of(&self, side: &Instruction) -> bool {
-        !self.used.is_empty() && self.used.contains(&(side.member, premises::obligation_of(side)))
-    }
-
-    pub(super) fn has_ended_unmatched(&self, side: &DatedInstruction) -> bool {
-        self.unmatched.contains(&side.id())
-    }
-
-    /// Whether one with this `TxId`, of any trade date, is not known to have ended.
-    pub(super) fn has_live(&self, reference: Reference) -> bool {
-        self.under(reference, &[]).iter().any(|it| {
-            !self.ended.contains(&it.obligation)
-                && !it.side.is_some_and(|side| self.has_ended_unmatched(&side))
-        })
-    }
-
-    pub(super) fn unexplained(&self, day: Timestamp) -> Option<Reference> {
-        self.unexplained.get(&day).copied()
-    }
-
-    /// Oldest first.
-    pub(super) fn marked_at(&self, side: &Instruction) -> impl DoubleEndedIterator<Item = &Height> {
-        self.marked.get(&(side.member, premises::obligation_of(side))).into_iter().flatten()
-    }
-
-    /// Whether a trade with this settlement date, or with an unknown one, may have settled without a trace.
-    pub(super) fn may_miss(&self, settle_at: Option<Timestamp>) -> bool {
-        self.blind_until.is_some_and(|until| settle_at.is_none_or(|time| time <= until))
-    }
-}
-
-fn is_pruned(error: &ReadError) -> bool {
-    matches!(
-        error,
-        ReadError::Refused(problem) | ReadError::TimedOut(Some(Failure::Refused(problem)))
-            if problem.code == Code::Pruned
-    )
-}
-
-/// The members of those trades, and their first trade date.
-fn scope(
-    (due, requests): (&[Due<'_>], &[Reference]),
-    arrivals: &[Arrival],
-    intents: &Intents,
-    now: Timestamp,
-) -> (BTreeSet<PartyId>, Timestamp) {
-    let understood = due.iter().filter(|due| due.terms.is_ok());
-    let references = understood.filter_map(|due| due.arrival.subject()).map(Subject::reference);
-    let threads = references.chain(requests.iter().copied()).filter_map(|it| intents.find(it));
-    let trades: HashSet<_> = threads.map(|thread| thread.trade).collect();
-    let is_open = |thread: &&Thread| trades.contains(&thread.trade);
-    let terms = || intents.threads().iter().filter(is_open).flat_map(Thread::terms);
-    // These include files whose names were not understood.
-    let written = arrivals.iter().filter_map(|arrival| match &arrival.request {
-        Ok(Request::Instruct(it)) if is_open(&intents.thread(it.reference)) => Some(it.trade_date),
-        _ => None,
-    });
-    let days = terms().map(|it| it.trade_date()).chain(written);
-    (terms().filter_map(|it| it.member()).collect(), days.fold(now, Timestamp::min))
 }

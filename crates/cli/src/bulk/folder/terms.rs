@@ -21,10 +21,12 @@ use crate::{
     session::Session,
 };
 
+pub(super) const NEEDS_PROTOCOL_3: &str = "no trade can be held until the network has protocol 3";
+
 /// Without a `CmonId` it has the id of the first trade with its terms.
 pub(super) type Terms = Result<DatedInstruction, Reason>;
 
-/// A file that is to be decided on, unless it is a readable request to cancel.
+/// A file that is to be decided on, unless it is a readable request.
 pub(super) struct Due<'a> {
     pub arrival: &'a Arrival,
     pub terms: Terms,
@@ -47,25 +49,41 @@ pub(super) async fn of_all(
     arrivals: &[&Arrival],
     names: &Names,
     assets: &Assets,
+    has_holds: bool,
     session: &Session,
 ) -> Result<Vec<Terms>> {
     let messages = Vec::from_iter(arrivals.iter().map(|arrival| match &arrival.request {
         Ok(Request::Instruct(message)) => Ok(&**message),
-        Ok(Request::Cancel(_)) => unreachable!("cancellations have their own turn"),
+        Ok(Request::Cancel(_) | Request::Hold(_)) => unreachable!("requests have their own step"),
         Err(refusal) => Err(&refusal.reason),
     }));
-    let nameless = messages.iter().flatten().filter(|message| message.own_names.is_empty());
-    let accounts = nameless.filter_map(|message| names.account(&message.account));
-    let accounts = obligations::accounts(accounts, session).await?;
-    let owners = accounts.into_iter().map(|(id, account)| (id, account.member));
-    let resolver = Resolver { names, assets, owners: owners.collect() };
+    let resolver = Resolver::of(messages.iter().flatten().copied(), names, assets, session).await?;
     let resolve = |message: Result<&SettlementInstruction, &Reason>| match message {
+        Ok(message) if message.hold && !has_holds => {
+            Ok(Err(Reason::other(format!("SttlmParams/HldInd: {NEEDS_PROTOCOL_3}"))))
+        }
         Ok(message) => {
             resolver.terms(message).map(Ok).or_else(|error| error.downcast::<Reason>().map(Err))
         }
         Err(reason) => Ok(Err(reason.clone())),
     };
     messages.into_iter().map(resolve).collect()
+}
+
+/// Whose instructions they are, as far as they say.
+pub(super) async fn members(
+    arrivals: &[Arrival],
+    names: &Names,
+    assets: &Assets,
+    session: &Session,
+) -> Result<BTreeSet<PartyId>> {
+    let messages = arrivals.iter().filter_map(|arrival| match &arrival.request {
+        Ok(Request::Instruct(message)) => Some(&**message),
+        _ => None,
+    });
+    let resolver = Resolver::of(messages.clone(), names, assets, session).await?;
+    let members = messages.map(|message| resolver.member(message, resolver.account(message)?));
+    members.filter(|found| found.as_ref().err().is_none_or(Error::is::<Unproven>)).collect()
 }
 
 /// Fails if a request names something that only the network's lists could explain, and those are missing.
@@ -149,9 +167,22 @@ fn refusal(code: &str, element: &str) -> impl Fn(Error) -> Error {
     }
 }
 
-impl Resolver<'_> {
+impl<'a> Resolver<'a> {
+    async fn of(
+        messages: impl Iterator<Item = &SettlementInstruction>,
+        names: &'a Names,
+        assets: &'a Assets,
+        session: &Session,
+    ) -> Result<Self> {
+        let nameless = messages.filter(|message| message.own_names.is_empty());
+        let accounts = nameless.filter_map(|message| names.account(&message.account));
+        let accounts = obligations::accounts(accounts, session).await?;
+        let owners = accounts.into_iter().map(|(id, account)| (id, account.member)).collect();
+        Ok(Self { names, assets, owners })
+    }
+
     fn terms(&self, message: &SettlementInstruction) -> Result<DatedInstruction> {
-        let &SettlementInstruction { side, trade_date, whole, .. } = message;
+        let &SettlementInstruction { side, trade_date, whole, hold, .. } = message;
         let account = self.account(message).map_err(refusal("SAFE", "QtyAndAcctDtls"))?;
         let member = self.member(message, account).map_err(refusal("SAFE", "your own side"))?;
         let counterparty =
@@ -189,7 +220,8 @@ impl Resolver<'_> {
             valid_until,
             hold: false,
         };
-        let mut terms = instruction.dated(Dated { currency, whole, ..Dated::on(settle_at) });
+        let mut terms =
+            instruction.dated(Dated { currency, whole, withheld: hold, ..Dated::on(settle_at) });
         if message.common_id.is_none() {
             terms.instruction.trade =
                 trade_id::derived(&terms, trade_date, 0).ok_or_else(too_late)?;

@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use tallyrun_iso20022::incoming::Reason;
 use tallyrun_protocol::{Mark, Obligation, Reference};
 
-use super::{book::Book, likeness::Particulars, survey::Survey};
+use super::{book::Book, likeness::Particulars};
 use crate::{premises, session::Session};
 
 /// A refusal for each request that would leave the counterparty's for an identical trade unanswered. `waived` has
@@ -15,7 +15,6 @@ use crate::{premises, session::Session};
 pub(super) async fn mistaken(
     waived: &[(Reference, Obligation)],
     book: &Book,
-    survey: &Survey,
     session: &Session,
 ) -> Result<HashMap<Reference, Reason>> {
     let asked: HashSet<_> = waived.iter().map(|&(reference, _)| reference).collect();
@@ -28,12 +27,9 @@ pub(super) async fn mistaken(
             waiting.entry(sent.terms.numbered()).or_default().push(reference);
         }
     }
-    let own = book.all().filter(|&(reference, sent)| {
-        book.live(reference).is_some() || survey.has_id_of(&sent.side.instruction)
-    });
-    let own = own.map(|(reference, sent)| (reference, sent.side));
-    let foreign = survey.all().filter_map(|it| Some((it.reference, it.side?)));
-    let twins = Vec::from_iter(own.chain(foreign).filter(|(reference, side)| {
+    let live = book.all().filter(|&(reference, _)| book.live(reference).is_some());
+    let own = live.map(|(reference, sent)| (reference, sent.side));
+    let twins = Vec::from_iter(own.filter(|(reference, side)| {
         waiting.contains_key(&Particulars::of(side).numbered()) && !asked.contains(reference)
     }));
     let ids = twins.iter().map(|(_, side)| premises::obligation_of(&side.instruction));
