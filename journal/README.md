@@ -116,6 +116,7 @@ does not have was measured on one of those.
 | [The links' CPU](links-cpu.md) | All sockets are read together on a tick, and batches ride with votes. |
 | [Processor time](processor-time.md) | Wake-ups cost more than work, so there are fewer. Why snapshots never ended at a million a second. |
 | [Upgrades](upgrades.md) | Validators declare on the ledger what they support, and a cargo feature supplies the release to rehearse with. |
+| [The ground for protocol 3](ground-for-protocol-3.md) | Admission runs in the simulator, the core alone decides when to sync, the election has a version, and the gate leaves less to chance. |
 | [Protocol 2](protocol-2.md) | New kinds are gated where envelopes are parsed, and new state hashes to nothing while it is empty. |
 | [What operators met](operators.md) | The runbooks are tested on packaged machines, and each validator times its leaders. Why two lost disks replayed slowly. |
 | [Threads](validator-threads.md) | There are few threads, all with the same priority, and work crosses between them a block at a time. |

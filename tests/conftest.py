@@ -1,4 +1,5 @@
 import json
+import random
 import shutil
 import subprocess
 
@@ -16,6 +17,8 @@ def pytest_addoption(parser):
     parser.addoption("--full-size", action="store_true", help=text)
     text = "how often test_kills.py kills a payer"
     parser.addoption("--kills", type=int, default=30, help=text)
+    text = "from which tests draw their faults; the gate never changes it"
+    parser.addoption("--seed", type=int, default=1, help=text)
 
 
 def pytest_configure(config):
@@ -46,6 +49,11 @@ def postgres_port():
     with ports.claim(1, least=30_000) as port, pytest.MonkeyPatch.context() as patch:
         patch.setenv("PGPORT", str(port))
         yield
+
+
+@pytest.fixture(autouse=True)
+def fixed_seed(request):
+    random.seed(request.config.getoption("--seed"))
 
 
 @pytest.fixture

@@ -124,6 +124,7 @@ def test_journals_end_as_they_began_and_send_nothing_again(validator, is_raised)
 @only_0_4_1
 def test_the_export_goes_on_with_the_same_balances(validator, monkeypatch):
     monkeypatch.syspath_prepend(ROOT / "tests/old-network")
+    monkeypatch.delenv("PGPORT")
     raise_the_protocol()
     with importlib.import_module("postgres").running() as server:
         server.query(Path("export.sql").read_text())
