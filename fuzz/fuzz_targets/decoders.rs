@@ -9,8 +9,8 @@ use serde::{Serialize, de::DeserializeOwned};
 use tallyrun_consensus::{Evidence, Message, Safety};
 use tallyrun_node::{Config, KeyFile};
 use tallyrun_protocol::{
-    Certified, CertifiedAccount, CertifiedBlock, CertifiedLine, CertifiedPrices, Committee, Envelope, Genesis, Notice, Pass,
-    StateCertificate, Transaction,
+    Certified, CertifiedAccount, CertifiedBlock, CertifiedGuard, CertifiedLine, CertifiedPrices,
+    Committee, Envelope, Genesis, Notice, Pass, StateCertificate, Transaction,
     api::{Fate, ListedObligation, Problem, Status},
     codec,
 };
@@ -31,7 +31,10 @@ fuzz_target!(|input: &[u8]| {
         6 => case.check(|pass: Pass| _ = pass.is_authentic(COMMITTEE.network())),
         7 => case.check(|genesis: Genesis| _ = (genesis.check(), Committee::new(&genesis))),
         8 => case.check(|state: StateCertificate| assert!(state.verify(&COMMITTEE).is_err())),
-        9 => case.check(|read: CertifiedAccount| _ = read.is_in(read.proof.checkpoint())),
+        9 => {
+            case.check(|read: CertifiedAccount| _ = read.is_in(read.proof.checkpoint()));
+            case.check(|read: CertifiedGuard| _ = read.is_in(read.proof.checkpoint()));
+        }
         10 => case.check(|block: CertifiedBlock| {
             _ = block.is_whole_from(at.into()) && block.is_in(block.proof.checkpoint())
         }),

@@ -151,7 +151,7 @@ def test_accounts_verify_for_their_own_id_and_height_only(vector):
     written = json.loads(json.dumps(read.account and asdict(read.account)))
     for holding in written["holdings"] + written["held"] if written else []:
         holding["amount"] = str(holding["amount"])
-    assert written == vector["account"]
+    assert written == (vector["account"] and {"needs_consent": False} | vector["account"])
     for account, min_height in [(vector["id"] + 1, 0), (vector["id"], 301)]:
         with pytest.raises(t.ForgeryError):
             VERIFIER.account(read, account, min_height)

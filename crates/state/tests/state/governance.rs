@@ -269,3 +269,20 @@ fn no_two_parties_have_the_same_name() {
     twins.parties[1].name = twins.parties[0].name;
     assert!(tallyrun_state::State::genesis(&twins, None).is_err());
 }
+
+#[test]
+fn from_protocol_3_on_no_new_party_is_named_by_digits_alone() {
+    for (protocol, outcome) in [(2, Settled), (3, NumericName)] {
+        let mut chain =
+            Chain::begin(Genesis { protocol, ..development::genesis(1, 200, START) }, 1);
+        let admit = |name: &str, number| {
+            let (name, key) = (name.parse().unwrap(), crate::chain::unproven(new_key(number)));
+            propose(Decision::AdmitParty { name, role: Role::Member, key })
+        };
+        let governor = development::governor_key().public();
+        assert_eq!(
+            chain.run(&[governor], &[admit("123", 1), admit("123a", 2)]).outcomes,
+            [outcome, Settled]
+        );
+    }
+}

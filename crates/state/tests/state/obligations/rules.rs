@@ -219,3 +219,34 @@ fn what_makes_no_sense_in_any_state_is_malformed_and_all_of_it_needs_protocol_2(
         assert_eq!(chain().envelope(&[key(20)], &[sound], false).first_protocol(), 2);
     }
 }
+
+fn withhold(member: u64, obligation: Digest, on: bool) -> Transaction {
+    Transaction::Withhold(Withholding { member: PartyId(member), obligation, on }.into())
+}
+
+#[test]
+fn a_trade_settles_only_once_both_members_have_released_it() {
+    let mut chain = chain();
+    let side = sale("T", (20, 21), SHARE, 100, 10_000);
+    let id = chain.agree(with(side, |side| side.dated.withheld = true));
+    let tries =
+        [settle(&[id]), withhold(20, id, true), withhold(21, id, false), withhold(21, id, true)];
+    let executed =
+        chain.expect(&[20, 21], &tries, &[Withheld, AlreadyWithheld, NotWithheld, Settled]);
+    assert_eq!((told(&executed, 20), told(&executed, 21)), (vec!["marked"], vec!["marked"]));
+    chain.expect(&[21], &[withhold(20, id, false)], &[Unauthorized]);
+    chain.expect(&[20], &[withhold(20, id, false)], &[Settled]);
+    chain.expect(&[20, 21], &[settle(&[id]), withhold(21, id, false)], &[Withheld, Settled]);
+    chain.expect(&[20], &[settle(&[id]), withhold(20, id, true)], &[Settled, ObligationTaken]);
+}
+
+#[test]
+fn a_waiver_that_replaces_a_stop_leaves_the_side_withheld_from_protocol_3_on() {
+    for (protocol, outcome) in [(2, Settled), (3, Withheld)] {
+        let mut chain = Chain::begin(Genesis { protocol, ..chain().genesis }, 1);
+        let id = chain.agree(sale("T", (20, 21), SHARE, 100, 10_000));
+        chain.expect(&[20], &[mark(20, id, NewMark::Stopped)], &[Pending]);
+        chain.expect(&[20], &[waive(20, id, 100, 10_000)], &[Pending]);
+        chain.expect(&[21], &[settle(&[id])], &[outcome]);
+    }
+}
