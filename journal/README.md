@@ -62,6 +62,7 @@ does not have was measured on one of those.
 | [A national load on real lines](packed-batches.md) | Batches travel compressed, standbys give busy lanes longer, and a steady load is ordered on trust. |
 | [A heavy member](heavy-member.md) | Its client spreads a burst over all validators, and their lines send it gently. |
 | [Heavy lanes](heavy-lanes.md) | A block's f heaviest lanes are held to a multiple of the others, which bounds what liars who pay can order. |
+| [Running once](once.md) | The ledger proves that a journal is whole, and knows nothing of files. A record for each message lost. |
 | [Work](work.md) | An envelope counts as the larger of its bytes and its time, and that bounds a block's results too. |
 | [Motions, governors and seats](governance.md) | A decision closes the open motions on its subject, and a seat can end only a few epochs. |
 | [Envelopes in groups](groups.md) | A busy client sends submissions, holds and inquiries up to 256 to a request, and gets a stream of reports. |

@@ -428,7 +428,7 @@ The letters of these ids name the part that was being tested.
 | [FI71](fi71-first-run-fails-otherwise.md) | a new journal whose first run fails sends a correction beside its original | fixed |
 | [FI72](fi72-new-twin-after-a-lost-journal.md) | after a lost journal, a new identical trade takes the old one's number | fixed |
 | [FI73](fi73-cancelled-by-hand.md) | the correction of a side that was cancelled by hand is refused | fixed |
-| [FI74](fi74-a-stop-overtakes-a-waiver.md) | A waiver lifts a stop that overtakes it | open |
+| [FI74](fi74-a-stop-overtakes-a-waiver.md) | A waiver lifts a stop that overtakes it | fixed |
 | [FI81](fi81-txid-with-another-trade-date.md) | After a lost journal, a `TxId` is accepted again with another trade date | fixed |
 | [FI82](fi82-withdrawn-request-sent-again.md) | An old journal sends a withdrawn request again, and ends a wanted trade | fixed |
 | [FI83](fi83-instruction-from-elsewhere.md) | One instruction from elsewhere gets unrelated files rejected | fixed |
@@ -638,6 +638,7 @@ The letters of these ids name the part that was being tested.
 | [O43](o43-a-plant-without-a-request.md) | One of the check's planted faults could change nothing | fixed |
 | [W1](w1-dividend-to-the-wrong-side.md) | A dividend went to the wrong side of a trade | fixed |
 | [W5](w5-balances-of-a-time-not-reached.md) | `balances_at` answered for a time that the export had not reached | fixed |
+| [W10](w10-a-name-of-digits.md) | A party named by digits was taken for another | fixed |
 | [O44](o44-a-clock-hides-a-start.md) | The check from outside blames a starting validator whose clock is wrong | fixed |
 | [O45](o45-the-check-sends-nothing.md) | Among 100 validators, the check from outside sent nothing for 5 s and blamed the network | fixed |
 | [O46](o46-a-new-client-meets-a-fault.md) | The check from outside timed clients that could not yet confirm the epoch | fixed |

@@ -1,6 +1,6 @@
 # FI74: A waiver lifts a stop that overtakes it
 
-State: open
+State: fixed, in protocol 3
 
 **Who found it.** The developer who mended [FI1](fi1-a-request-lifted-a-stop.md).
 
@@ -8,7 +8,9 @@ State: open
 
 **Cause.** A side has one mark, and a `Waive` cannot say which mark it expects to replace.
 
-**Why it is open.** No look by a client can close the gap, so the condition must be the ledger's. These were weighed against its rules, and none was built.
+**Fix.** A waiver that replaces a stop leaves the side [withheld](../once.md), so nothing settles until the member releases it.
+
+No look by a client can close the gap. These were weighed against the rules of protocol 2, and none was built.
 
 | Option | Verdict |
 |---|---|
@@ -18,4 +20,4 @@ State: open
 | Read the notices afterwards, and stop again | A settler can act in between, and the command may be killed |
 | A waiver that fails over a stop | It mends it, and needs a protocol 3 |
 
-**Test.** `test_a_waiver_lifts_no_stop_that_commits_while_it_is_on_its_way` in `tests/test_premises.py`, which is expected to fail.
+**Test.** `test_a_waiver_that_a_stop_overtakes_lets_nothing_settle` in `tests/test_premises.py`, and `a_waiver_that_replaces_a_stop_leaves_the_side_withheld_from_protocol_3_on`.

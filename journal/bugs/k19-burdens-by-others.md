@@ -1,6 +1,6 @@
 # K19: one party can burden another
 
-State: open
+State: open, but for K19a
 
 **How it showed.** A share that somebody adds to a member's holding keeps it on that member's quota after it has sold all that it
 bought. A member can also fill the list of instructions that wait for another, and a liar's copies can have a client without a
@@ -8,7 +8,7 @@ pass refused at some validators.
 
 **Cause.** Anybody may send a security or an instruction to anybody, and nothing shows who has sent a copy.
 
-**Fix.** None has worked. [Two rules](../governance.md#a-holding-that-another-keeps-alive) for holdings fail by argument, and so does a third, to give the room back once a member has sold as much as it bought:
+**Fix.** Protocol 3 mends K19a: a member can make an account refuse the transfers, sweeps and issues that it has not signed. Nothing had worked under protocol 2. [Two rules](../governance.md#a-holding-that-another-keeps-alive) for holdings fail by argument, and so does a third, to give the room back once a member has sold as much as it bought:
 the holding is still in memory, and somebody's count must bear it. The sender who added to it may have had no room, and finding it takes a record for each share.
 A cap on the instructions that one member can leave for another would also refuse the busiest honest pairs. Their sender's quota bounds them, and
 [the export](../../docs/export.md) can select them by member.
@@ -34,7 +34,7 @@ Those two are K19c, the copies, and K19d, the waster. Both are decided in a lane
 The count of K19a is in the certified state, so only a transaction can lower it. A client that added a `sweep` to each sale would move shares that the member has not named, and could not tell a gift from a purchase that has just settled.
 For K19b, any order of the first page can be filled by whoever sends most, unless senders take turns. But the pages go by arrival, and clients of 0.4.0 page on from the last entry's place. So it takes a new filter by sender in the API, which was not built.
 
-**Tests.** `a_member_that_sells_all_that_it_bought_has_its_room_back_whatever_another_adds` is expected to fail. So are
+**Tests.** `a_member_that_sells_all_that_it_bought_has_its_room_back_whatever_another_adds` passes. Expected to fail are
 `one_member_cannot_push_anothers_instruction_off_the_first_page_of_those_that_wait` and `copies_of_others_envelopes_leave_room_for_a_party_without_a_pass`, for the other two ways.
 And a party that wastes a lane's credit can keep another's largest envelope out of that lane: `a_party_that_wastes_all_it_can_leaves_room_for_the_largest_envelope`.
 

@@ -12,8 +12,8 @@ State: fixed
 
 `sign` had none of the other guards: of proofs of keys, development keys, twin motions, a validator's next key and `set-clock`. Both now call `guards::check`.
 
-Two governors who complete two removals in the same instant still pass. Only the ledger could refuse that.
+Two governors who complete two removals in the same instant still passed. From protocol 3 on the ledger refuses the second as `lowers_f`.
 
-**Test.** `a_second_removal_is_judged_after_the_first_is_in_force` and `a_draft_passes_the_guards_of_the_command_that_could_have_written_it`.
+**Test.** `two_removals_in_one_block_lower_f_only_as_far_as_the_governors_accept`, `a_second_removal_is_judged_after_the_first_is_in_force` and `a_draft_passes_the_guards_of_the_command_that_could_have_written_it`.
 
 **Cost.** A removal without the flag takes a second longer.

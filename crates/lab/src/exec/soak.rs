@@ -8,6 +8,7 @@
 
 mod cover;
 mod desks;
+mod guards;
 
 use std::{
     collections::BTreeSet,
@@ -59,6 +60,9 @@ pub struct Options {
     /// Draw lines, prices, pledges and close-outs, on up to 8 threads, and judge each block by the invariant of cover.
     #[arg(long, conflicts_with = "obligations")]
     cover: bool,
+    /// Put turns, ids and flags into the envelopes of the workloads.
+    #[arg(long, conflicts_with = "cover")]
+    guards: bool,
 }
 
 #[derive(Default)]
@@ -87,15 +91,19 @@ pub fn run(options: &Options) -> Result<bool> {
             let seed = options.seed.wrapping_add(add(&tally.rounds, 1));
             let (flag, result) = match options {
                 Options { cover: true, .. } => (" --cover", cover::round(seed, &tally)),
-                Options { obligations: true, .. } => {
-                    (" --obligations", round(seed, true, &tally, |executor| executor))
+                Options { obligations: true, .. } => (
+                    " --obligations",
+                    round(seed, (true, options.guards), &tally, |executor| executor),
+                ),
+                Options { .. } => {
+                    ("", round(seed, (false, options.guards), &tally, |executor| executor))
                 }
-                Options { .. } => ("", round(seed, false, &tally, |executor| executor)),
             };
             if let Err(error) = result {
                 add(&tally.differences, 1);
+                let guards = if options.guards { " --guards" } else { "" };
                 println!(
-                    "{error:#}\nto repeat: tallyrun-lab soak{flag} --seed {seed} --jobs 1 --transactions 1"
+                    "{error:#}\nto repeat: tallyrun-lab soak{flag}{guards} --seed {seed} --jobs 1 --transactions 1"
                 );
             }
         }
@@ -115,7 +123,7 @@ pub fn run(options: &Options) -> Result<bool> {
 
 fn round<E: Engine>(
     seed: u64,
-    obligations: bool,
+    (obligations, has_guards): (bool, bool),
     tally: &Tally,
     engine: impl Fn(Executor) -> E,
 ) -> Result<()> {
@@ -136,8 +144,12 @@ fn round<E: Engine>(
 
     let (largest, mut done) = (rng.random_range(8..=16), 0);
     let mut previous = Vec::new();
+    let mut guards = has_guards.then(|| guards::Guards::new(seed));
     for _ in 0..ROUND_BLOCKS {
         let mut block = packer.pack(workload.draw(any_scale(rng, largest)));
+        if let Some(guards) = &mut guards {
+            block = guards.add_to(block, &rulebook);
+        }
         block.extend(previous.choose(rng).cloned());
         if rng.random_ratio(1, 4) {
             add(&tally.undone, detour(&mut parallel, [&previous, &block], rng, &engine));
@@ -183,7 +195,7 @@ fn round<E: Engine>(
         owed.iter().eq(rulebook.obligations()),
         "{kind}: other obligations are left than should be"
     );
-    Ok(())
+    guards::check(&rulebook, &parallel.state)
 }
 
 /// One or two of three governors decide, and the overdraft can be small enough to be used up.
@@ -267,14 +279,17 @@ mod tests {
 
     #[test]
     fn a_short_soak_finds_no_difference() {
-        for (transactions, obligations) in [(500_000, false), (100_000, true)] {
+        for (transactions, obligations, guards) in
+            [(500_000, false, false), (100_000, true, false), (100_000, true, true)]
+        {
             assert!(
                 run(&Options {
                     transactions,
                     seed: 0,
                     jobs: NonZeroUsize::new(2),
                     obligations,
-                    cover: false
+                    cover: false,
+                    guards
                 })
                 .unwrap()
             );
@@ -329,7 +344,7 @@ mod tests {
     #[test]
     fn a_planted_reordering_is_caught_and_named() {
         let error = (0..10)
-            .find_map(|seed| round(seed, false, &Tally::default(), OutOfOrder).err())
+            .find_map(|seed| round(seed, (false, false), &Tally::default(), OutOfOrder).err())
             .unwrap();
         assert!(error.to_string().contains("differ at height"), "{error}");
     }

@@ -26,7 +26,11 @@ type Heads = HashMap<(PartyId, SeriesName), Digest>;
 
 impl Guards {
     pub(super) fn new(seed: u64) -> Self {
-        Self { rng: ChaCha8Rng::seed_from_u64(seed ^ 1 << 63), groups: Vec::new(), turns: Vec::new() }
+        Self {
+            rng: ChaCha8Rng::seed_from_u64(seed ^ 1 << 63),
+            groups: Vec::new(),
+            turns: Vec::new(),
+        }
     }
 
     /// A series' turns follow each other within the block, but some overtake, and some are signed again.
@@ -48,10 +52,12 @@ impl Guards {
             if self.rng.random_ratio(1, 20) {
                 let again = self.turns.choose(&mut self.rng);
                 let (expiry, nonce) = (content.expiry, self.rng.random());
-                guarded.extend(again.map(|turn| encode(&Content { expiry, nonce, ..turn.clone() })));
+                guarded
+                    .extend(again.map(|turn| encode(&Content { expiry, nonce, ..turn.clone() })));
             }
             let overtakes = self.rng.random_ratio(1, 30);
-            let place = if overtakes { self.rng.random_range(0..=guarded.len()) } else { guarded.len() };
+            let place =
+                if overtakes { self.rng.random_range(0..=guarded.len()) } else { guarded.len() };
             guarded.insert(place, encode(&content));
         }
         self.groups.drain(..self.groups.len().saturating_sub(RECENT));
@@ -117,13 +123,16 @@ pub(super) fn check(rulebook: &Rulebook, state: &State) -> Result<()> {
     let series = rulebook.series().map(|(party, name, series)| {
         (GuardKey::of_series(party, &name), GuardRecord::Series(series))
     });
-    let ids = rulebook.used_ids().map(|(party, id, used)| {
-        (GuardKey::of_id(party, &id), GuardRecord::UsedId(used))
-    });
+    let ids = rulebook
+        .used_ids()
+        .map(|(party, id, used)| (GuardKey::of_id(party, &id), GuardRecord::UsedId(used)));
     for (key, record) in series.chain(ids) {
         let proven = state.prove_guard(key).map(|proof| (proof.record(), proof.state_root()));
         let expected = (Some(record), Some(state.checkpoint().state_root));
-        ensure!(proven == Some(expected), "the state should prove {record:?}, and proves {proven:?}");
+        ensure!(
+            proven == Some(expected),
+            "the state should prove {record:?}, and proves {proven:?}"
+        );
     }
     Ok(())
 }
