@@ -228,7 +228,9 @@ fn withhold(member: u64, obligation: Digest, on: bool) -> Transaction {
 fn a_trade_settles_only_once_both_members_have_released_it() {
     let mut chain = chain();
     let side = sale("T", (20, 21), SHARE, 100, 10_000);
-    let id = chain.agree(with(side, |side| side.dated.withheld = true));
+    let held = with(side, |side| side.dated.withheld = true);
+    chain.expect(&[20, 21], &[give(held), give(answer(side))], &[Pending, Matched]);
+    let id = Obligation::id_of_trade([PartyId(20), PartyId(21)], side.instruction.trade);
     let tries =
         [settle(&[id]), withhold(20, id, true), withhold(21, id, false), withhold(21, id, true)];
     let executed =
@@ -247,6 +249,6 @@ fn a_waiver_that_replaces_a_stop_leaves_the_side_withheld_from_protocol_3_on() {
         let id = chain.agree(sale("T", (20, 21), SHARE, 100, 10_000));
         chain.expect(&[20], &[mark(20, id, NewMark::Stopped)], &[Pending]);
         chain.expect(&[20], &[waive(20, id, 100, 10_000)], &[Pending]);
-        chain.expect(&[21], &[settle(&[id])], &[outcome]);
+        chain.expect(&[20, 21], &[settle(&[id])], &[outcome]);
     }
 }
