@@ -12,7 +12,7 @@ export async function account(id) {
   const { state, proof } = await get(`v1/accounts/${id}?${WAIT}`);
   const asOf = () => link("block", checkpointOf(proof).height);
   if (!state.account) return { content: "There is no such account.", asOf };
-  const { member, frozen, holdings, held } = state.account;
+  const { member, frozen, needs_consent, holdings, held } = state.account;
   const [parties] = await Promise.all([get("v1/parties"), learnAssets(holdings.map(({ asset }) => asset))]);
   const cells = ({ asset, amount: units }) => {
     const part = held.find((hold) => hold.asset === asset);
@@ -21,7 +21,7 @@ export async function account(id) {
   const content = () => [
     facts({
       Member: link("member", member, `${member} (${parties[member]?.name})`),
-      Status: frozen ? "frozen" : "open",
+      Status: frozen ? "frozen" : needs_consent ? "open, deliveries need consent" : "open",
     }),
     cardTable("holdings", ["Asset", "Balance", "Of which held"], holdings, cells),
   ];

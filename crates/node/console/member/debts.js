@@ -21,6 +21,7 @@ export function reasons(obligation, books) {
   };
   for (const side of [obligation.low, obligation.high]) {
     if (side.mark === "stopped") blame(side, "have stopped it", "has stopped it");
+    if (side.withheld) blame(side, "withhold it", "withholds it");
     if (books.parties[side.member]?.suspended) blame(side, "are suspended", "is suspended");
     if (books.account(side.account)?.frozen) {
       blame(side, "have frozen the account", "has frozen its account");
