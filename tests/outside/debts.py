@@ -10,7 +10,7 @@ from wire import *
 ORDERLY = [410, 411, 412]  # accounts whose trades are left to the settlers
 PATIENCE_MS = 5000
 MUST_SEE = ["event:due", "event:settled", "legs that a settler settled", "obligations compared"]
-IN_FULL = ["event:marked", "event:waived", "event:replaced", "event:expired", "parts", "sets", "nets of several trades", "appointments compared", "fault:settler killed", "orderly trades settled", "lopsided nets settled",
+IN_FULL = ["event:marked", "event:waived", "event:replaced", "event:expired", "parts", "sets", "nets of several trades", "appointments compared", "fault:settler killed", "orderly trades settled", "lopsided nets settled", "sets of tied nets",
            *(f"any outcome:{it}" for it in "obligation_taken not_due bad_part net_closed unknown_obligation already_marked mismatch_date".split())]
 
 
@@ -50,7 +50,7 @@ class Audit:
         s.flag = flag
         s.seen = seen
         s.debts = {}
-        s.gains = gains.Gains(seen)
+        s.gains = gains.Gains(s.debts, seen)
         s.cover = invariant.Invariant(s.debts, flag, seen)
 
     def run(s, blocks, stops, deadlines, too_slow):
@@ -87,12 +87,15 @@ class Audit:
     def add_up(s):
         legs = collections.Counter()  # how often each obligation was named by a settlement that succeeded
         marks = collections.deque()
+        sets = collections.deque()  # the settlers'
         s.sure = set()  # the waivers that could not have left their obligations standing, by index
         for id, first, outcomes, _ in s.block["results"]:
             e = s.sent.get(id, {})
             for index, ((kind, *row), outcome) in enumerate(zip(e.get("rows", ()), outcomes), first):
                 if outcome == CODE["settled"] and e["role"] not in ("govern", "sabotage"):
                     s.cover.transaction(kind % LINKED, row, e["parties"])
+                if kind % LINKED == LINE and outcome == CODE["settled"]:
+                    s.gains.secured.add(frozenset(row[:2]))
                 if kind % LINKED == BOOK and outcome == CODE["matched"]:
                     s.owe(net_id(*row[:3], row[4], row[6]), *row)
                 if kind % LINKED == WAIVE and outcome in (CODE["pending"], CODE["settled"]) and row[0] in e["parties"] and row[1] in s.debts:
@@ -107,6 +110,8 @@ class Audit:
                         s.object("an obligation settled while it was withheld", obligation)
                     legs.update(obligation for obligation, _ in row[0])
                     counted = sum(s.counts(obligation) for obligation, _ in row[0])
+                    if e["role"] == "settler":
+                        sets.append((index, [obligation for obligation, _ in row[0]]))
                     s.seen["sets"] += counted > 1
                     s.seen["legs that a settler settled"] += counted * (e["role"] == "settler")
         told = collections.defaultdict(list)  # what the members were told of one change
@@ -123,10 +128,15 @@ class Audit:
             s.object("a leg settled, and no member was told", id)
         for (index, id, _), events in sorted(told.items()):
             s.take_marks(marks, index)
+            s.judge_sets(sets, index)
             s.change(id, [member for member, _ in events], [event for _, event in events])
         s.take_marks(marks, 2**32)
-        for pair in s.gains.above_their_ceilings(s.block["h"], [(index, change, it["obligation"], is_end(it)) for (index, _, change), ((_, it), *_) in sorted(told.items())]):
-            s.object("a gain was paid before a loss", None, debtor=pair[0], creditor=pair[1])
+        s.judge_sets(sets, 2**32)
+
+    def judge_sets(s, sets, next_index):
+        while sets and sets[0][0] < next_index:
+            for id in s.gains.left_out(sets.popleft()[1], s.cover.between):
+                s.object("a gain was paid before a loss", id)
 
     def take_marks(s, marks, last_index):
         while marks and marks[0][0] <= last_index:

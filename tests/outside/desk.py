@@ -3,8 +3,9 @@ import asyncio, itertools, signal, subprocess, time
 
 from nacl.signing import SigningKey
 
+import invariant
 from debts import ORDERLY
-from gains import HOUSE, MEMBERS
+from gains import HOUSE, MEMBERS, TRUSTED
 from obligations import NONE, STOPPED, WAIVED, size_of
 from wire import *
 
@@ -42,11 +43,12 @@ class Desk:
 
     async def settler(s, venue):
         net = s.net
+        trust = [f"--trust={member}" for member in TRUSTED + [invariant.HOUSE % 100] * net.o.cover]
         key = net.dir / f"settler-{venue}.key"
         subprocess.run([net.binary, "keys", "new", key, "--development", str(venue)], check=True, capture_output=True)
         while True:
             with open(net.dir / f"settler-{venue}.log", "a") as log:
-                process = subprocess.Popen([net.binary, "settler", "--key", key, "--reader", net.reader, "--validator", str(net.anyone().id)], stdout=log, stderr=log, preexec_fn=s.die_with_parent)
+                process = subprocess.Popen([net.binary, "settler", "--key", key, "--reader", net.reader, "--validator", str(net.anyone().id), *trust], stdout=log, stderr=log, preexec_fn=s.die_with_parent)
             try:
                 await asyncio.sleep(s.pick.choice([1, 4, 10, 20]) * s.pick.uniform(.5, 1))
                 if net.running() and s.pick.random() < .4:  # it wakes with a stale plan
@@ -145,7 +147,7 @@ class Desk:
         return linked((DATED, *first), (DATED, *s.opposite(first, buyer))), [seller % 100, buyer % 100]
 
     def lopsided(s):
-        """A date of a house's that only the settlers touch. Six purchases give a price, and four members have a gain and a loss."""
+        """A date of a house's that only the settlers touch. Six members buy a share, and four of them also have a gain and a loss."""
         date, share = int(time.time() + 3) * 1000, 1 + HOUSE
         def book(seller, buyer, asset, quantity, cash): return BOOK, seller, buyer, asset, quantity, 0, cash, date
         def owes(payer, payee, cash, shares=0): return [book(payee, payer, 902, 1, cash + 1), book(payer, payee, 902, 1 + shares, 1)]
