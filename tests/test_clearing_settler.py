@@ -14,7 +14,6 @@ import tallyrun as t
 from desk import VENUE, in_seconds, open_desk
 from devnet import PATIENCE, eventually
 from false_api import false_api
-from known_issue import KnownIssue
 from tallyrun._codec import decode_as, encode
 from tallyrun._hashing import digest
 
@@ -24,8 +23,8 @@ TIGHT = dict(snapshot_period_ms=1_000, snapshot_min_mib=0, retention_mib=1, min_
 
 
 @pytest.fixture
-def desk(tmp_path):
-    with open_desk(tmp_path, "--no-settler") as desk:
+def desk(request, tmp_path):
+    with open_desk(tmp_path, "--no-settler", *getattr(request, "param", [])) as desk:
         yield desk
 
 
@@ -304,7 +303,8 @@ def test_a_loss_at_a_wrong_price_holds_a_gain_back_in_a_thin_market_too(desk):
     assert cash_of(desk, gains) == 0
 
 
-def test_no_command_gives_up_a_nets_honest_trades_unless_it_is_told_to(desk):
+@pytest.mark.parametrize("desk", [["--protocol", "2"]], indirect=True)
+def test_under_protocol_2_no_command_gives_up_a_nets_honest_trades_unless_it_is_told_to(desk):
     honest, stolen = (t.Book(120, HOUSE, 121, 10, t.CASH, it, desk.date) for it in (1_000_00, 1))
     others = [replace(stolen, settle_at=desk.date + later) for later in (1, 2, 3)]
     desk.send([honest, stolen, *others], VENUE)
@@ -333,7 +333,6 @@ def test_no_command_gives_up_a_nets_honest_trades_unless_it_is_told_to(desk):
     assert [it.high.mark for it in desk.owed()] == [t.Mark.NONE, *[t.Mark.STOPPED] * 3]
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="U10")
 def test_a_program_that_stops_a_net_does_not_give_up_its_honest_trades(desk):
     date = in_seconds(6)
     honest, stolen = (t.Book(120, HOUSE, 121, 10, t.CASH, cash, date) for cash in (1_000_00, 1))
@@ -341,5 +340,12 @@ def test_a_program_that_stops_a_net_does_not_give_up_its_honest_trades(desk):
     desk.send([t.Waive(20, honest.net, t.Stopped())], 20)
     eventually(lambda: desk.owed(due=True))
     desk.send([t.Waive(HOUSE, honest.net, t.Stopped())], HOUSE)
-    if not desk.owed():
-        raise KnownIssue
+    assert [net.trades for net in desk.owed()] == [2]
+
+
+def test_a_stop_on_a_net_needs_no_consent_to_give_up_its_trades(desk):
+    nets = [t.Book(120, HOUSE, asset, 10, t.CASH, 1, desk.date) for asset in (1, 2)]
+    desk.send(nets, VENUE)
+    desk.run(f"waive {nets[0].net.hex()} --member 20 --stop")
+    row = {"kind": "waive", "member": 20, "obligation": nets[1].net.hex(), "mark": "stopped"}
+    assert desk.submit_file("stop", [row], 20) == ["pending"]

@@ -24,11 +24,14 @@ from test_file_turns import begin
 
 MEMBERS = itertools.count(1)
 HEADER = "kind,from,to,member,obligation,asset,quantity,cash,currency,linked"
+under_protocol_2 = pytest.mark.parametrize("desk", ["2"], indirect=True)
+"""From 3 on the ledger makes the command line's checks of marks unnecessary."""
 
 
 @pytest.fixture(scope="module")
-def desk(tmp_path_factory):
-    with open_desk(tmp_path_factory.mktemp("network"), "--no-settler") as desk:
+def desk(request, tmp_path_factory):
+    version = ["--protocol", request.param] if hasattr(request, "param") else []
+    with open_desk(tmp_path_factory.mktemp("network"), "--no-settler", *version) as desk:
         desk.assets = {}
         for symbol, decimals in [(APPLE, 0), ("FUND", 2)]:
             words = f"upkeep create-asset {symbol} --issuer {ISSUER} --decimals {decimals}"
@@ -119,6 +122,7 @@ def test_one_liar_cannot_scale_a_part(desk, sale):
     assert sale.shares(sale.buyer.account) == 5
 
 
+@under_protocol_2
 def test_a_waiver_lifts_no_stop_even_if_one_liar_hides_it(desk, sale):
     desk.run(f"{sale.waive} --stop")
     low = sale.owed.low
@@ -128,6 +132,12 @@ def test_a_waiver_lifts_no_stop_even_if_one_liar_hides_it(desk, sale):
         for command in (sale.waive, sale.submitting(sale.waiver(sale.seller))):
             assert "has stopped" in desk.complaint(f"{command} {network}")
     assert sale.mark == t.Mark.STOPPED
+
+
+def test_a_waiver_over_a_stop_needs_no_check_and_lets_nothing_settle(desk, sale):
+    desk.run(f"{sale.waive} --stop")
+    desk.run(sale.waive)
+    assert desk.run(f"settle {sale.id}", [3]).startswith("withheld")
 
 
 def test_a_waiver_that_a_stop_overtakes_lets_nothing_settle(desk, sale):
@@ -152,6 +162,7 @@ def test_one_liar_cannot_move_an_amount_within_the_tolerance(desk):
         assert buyer.send(f"--tolerance USD=0.05 {network}") == {"A": "matched"}
 
 
+@under_protocol_2
 def test_a_failed_or_unsent_waiver_is_not_sent_over_a_later_stop(desk):
     for has_failed, status, options in [(True, 3, "--again"), (False, 6, "")]:
         sale = Sale(desk)
@@ -165,6 +176,7 @@ def test_a_failed_or_unsent_waiver_is_not_sent_over_a_later_stop(desk):
         assert sale.mark == t.Mark.STOPPED
 
 
+@under_protocol_2
 def test_a_file_lifts_no_stop_of_its_own(desk, sale):
     rows = [f"waive,,,{sale.seller.member},{sale.id},,,,,,stopped", f"{sale.waiver(sale.seller)},"]
     (desk.network.folder / "both.csv").write_text("\n".join([f"{HEADER},mark", *rows, ""]))
@@ -190,6 +202,7 @@ def test_a_part_keeps_its_decimals_when_the_list_of_assets_is_late(desk):
     assert desk.holdings(buyer.account)[desk.assets["FUND"]] == 50_00
 
 
+@under_protocol_2
 def test_a_draft_lifts_no_stop(desk, sale):
     public = t.SecretKey.development(sale.seller.member).public.hex()
     draft = desk.json(f"{sale.waive} {desk.key(0)} --cosigner {public} --draft waiver.json")
@@ -199,6 +212,7 @@ def test_a_draft_lifts_no_stop(desk, sale):
     assert sale.mark == t.Mark.STOPPED
 
 
+@pytest.mark.parametrize("desk", ["2", "3"], indirect=True)
 def test_a_close_out_may_end_a_stopped_trade(desk, sale):
     desk.run(f"{sale.waive} --stop")
     desk.run(sale.submitting(sale.waiver(sale.seller, "true"), sale.waiver(sale.buyer)))

@@ -11,6 +11,6 @@ State: fixed
 **Fix.** Both have f+1 validators agree on it. They refuse a net with several trades, and an open one, which can take more before the stop commits. They name the remedy that gives up nothing: a freeze, and the opposite booking.
 `--all-trades` and the mark `stopped_all` say that all is meant. A close-out needs neither, since both members end the net.
 
-**Test.** `test_no_command_gives_up_a_nets_honest_trades_unless_it_is_told_to`.
+**Test.** `test_under_protocol_2_no_command_gives_up_a_nets_honest_trades_unless_it_is_told_to`.
 
 **Cost.** A script that stops such nets must say so. Without those words, a stop needs the network to be signed.

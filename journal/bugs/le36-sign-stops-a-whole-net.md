@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** `sign` makes it too, unless it is given `--all-trades`. A close-out needs no option.
 
-**Test.** `test_no_command_gives_up_a_nets_honest_trades_unless_it_is_told_to`. It fails without the fix.
+**Test.** `test_under_protocol_2_no_command_gives_up_a_nets_honest_trades_unless_it_is_told_to`. It fails without the fix.
 
 **Cost.** A stop that is signed offline, as with a recovery key, now needs that option. The error says so.

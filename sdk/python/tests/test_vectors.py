@@ -22,6 +22,7 @@ EXPIRY = VECTORS["envelopes"][0]["json"]["content"]["expiry"]
 FATES = VECTORS["fates"]
 CLEARING = VECTORS["clearing"]
 GUARDS = VECTORS["guards"]
+COVER = VECTORS["cover"]
 
 
 def fate(text: str):
@@ -44,6 +45,9 @@ def variant(fields: dict):
         "after": bytes.fromhex,
         "note": bytes.fromhex,
         "part": int,
+        "credit": lambda credit: credit and int(credit),
+        "quotes": lambda quotes: tuple(variant({"quote": quote}) for quote in quotes),
+        **dict.fromkeys(["bid", "ask", "pledge_limit"], int),
         "mark": lambda mark: marks[mark] if isinstance(mark, str) else variant(mark),
         "key": proven_key,
         "role": t.Role,
@@ -63,7 +67,8 @@ def variant(fields: dict):
         "from_" if name == "from" else name: readers.get(name, lambda same: same)(value)
         for name, value in values.items()
     }
-    name = {"instruct": "instruction", "cancel": "cancellation"}.get(kind, kind)
+    names = {"instruct": "instruction", "cancel": "cancellation"}
+    name = (names | {"line": "set_line", "prices": "post_prices"}).get(kind, kind)
     return getattr(t, name.title().replace("_", ""))(**arguments)
 
 
@@ -107,12 +112,13 @@ def test_the_genesis_gives_the_network_id():
 
 
 @pytest.mark.parametrize(
-    "vector", [*VECTORS["envelopes"], CLEARING["envelope"], GUARDS["envelope"]]
+    "vector", [*VECTORS["envelopes"], CLEARING["envelope"], GUARDS["envelope"], COVER["envelope"]]
 )
 def test_signing_gives_the_same_bytes(vector):
     content = vector["json"]["content"]
     entries = [entry(fields) for fields in content["entries"]]
-    keys = [key for key in KEYS if key.public.hex() in content["signers"]]
+    known = [*KEYS, t.SecretKey.development(9)]
+    keys = [key for key in known if key.public.hex() in content["signers"]]
     envelope = t.Envelope.sign(GENESIS.network, EXPIRY, int(content["nonce"]), entries, keys)
     assert (envelope.id.hex(), bytes(envelope).hex()) == (vector["id"], vector["bytes"])
     assert t.Envelope.parse(bytes(envelope)) == envelope
@@ -309,4 +315,35 @@ def test_a_series_or_an_id_is_proven_and_so_is_its_absence(vector):
     expected = {"iso": (12, None), "FEE-1": (0, 25_000_000)}
     found = verified(bytes.fromhex(vector["bytes"]))
     assert found == expected.get(vector.get("series") or vector["id"], (0, None))
+    assert survivors(vector["bytes"], verified) == []
+
+
+def test_the_outcomes_and_the_line_of_cover_have_the_same_bytes():
+    for name, number in COVER["outcomes"]:
+        assert encode(t.Outcome(name)).hex() == number
+    line = decode(t.Line, bytes.fromhex(COVER["line"]["bytes"]))
+    assert encode(line).hex() == COVER["line"]["bytes"]
+    assert line.margin_call == -int(COVER["line"]["json"]["cover"]) > 1 << 128
+
+
+@pytest.mark.parametrize("vector", COVER["line_reads"])
+def test_a_line_is_proven_and_so_is_its_absence(vector):
+    def verified(data: bytes):
+        read = t.CertifiedLine.parse(data)
+        VERIFIER.line(read, vector["creditor"], vector["debtor"])
+        return read.line and str(read.line.cover)
+
+    assert verified(bytes.fromhex(vector["bytes"])) == (vector["line"] and vector["line"]["cover"])
+    assert survivors(vector["bytes"], verified) == []
+
+
+@pytest.mark.parametrize("vector", COVER["price_reads"])
+def test_prices_are_proven_and_so_is_an_empty_list(vector):
+    def verified(data: bytes):
+        read = t.CertifiedPrices.parse(data)
+        VERIFIER.prices(read, vector["prices"]["member"])
+        return read.prices.quotes
+
+    quotes = tuple(variant({"quote": quote}) for quote in vector["prices"]["quotes"])
+    assert verified(bytes.fromhex(vector["bytes"])) == quotes
     assert survivors(vector["bytes"], verified) == []

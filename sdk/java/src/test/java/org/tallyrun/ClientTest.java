@@ -3,6 +3,7 @@ package org.tallyrun;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -102,6 +103,30 @@ class ClientTest {
       assertInstanceOf(OutOfMemoryError.class, failure.getCause());
       assertEquals(1, heights.next(PATIENCE));
     }
+  }
+
+  @Test
+  void aLineCountsItsPledgesAtTheBidAndRefusesAReleaseThatItCannotSpare() {
+    PartyId house = new PartyId(87);
+    PartyId debtor = new PartyId(88);
+    assertNull(client.line(house, debtor).join().line());
+    Quote cash = new Quote(AssetId.CASH, Amount.of(2), Amount.of(2), Amount.of(500));
+    Instant tomorrow = Instant.now().plus(Duration.ofDays(1));
+    var prices = new Transaction.Prices(house, 1, tomorrow, List.of(cash), List.of());
+    var terms = new Transaction.Line(house, debtor, BigInteger.valueOf(-700), false);
+    send(client, List.of(prices.withReference(""), terms.withReference("")), key(87));
+    PriceList posted = client.prices(house).join();
+    assertEquals(new PriceList.Terms(false, null, 1, prices.goodUntil()), posted.terms());
+    assertEquals(List.of(cash), posted.quotes());
+
+    var pledge = new Transaction.Pledge(new AccountId(188), house, AssetId.CASH, Amount.of(300));
+    send(client, List.of(pledge.withReference("")), key(88));
+    CreditLine line = client.line(house, debtor).join().line();
+    assertEquals(BigInteger.valueOf(100), line.marginCall());
+    assertEquals(Amount.of(300), line.pledges().get(0).quantity());
+    assertEquals(List.of(line), client.lines(debtor).join());
+    var release = send(client, List.of(pledge.release().withReference("")), key(88));
+    assertEquals(List.of(Outcome.UNCOVERED), release.outcomes());
   }
 
   @Test

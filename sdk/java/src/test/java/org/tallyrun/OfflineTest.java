@@ -63,6 +63,7 @@ class OfflineTest {
   void everyKindOfTransactionInTheVectorsIsReadAndWrittenBackUnchanged() {
     Set<Class<?>> kinds = new HashSet<>();
     var all = vectors.withArrayProperty("envelopes").add(vectors.at("/clearing/envelope"));
+    all.add(vectors.at("/guards/envelope")).add(vectors.at("/cover/envelope"));
     for (JsonNode vector : all) {
       Envelope envelope = Envelope.parse(HexFormat.of().parseHex(vector.get("bytes").asText()));
       List<Entry> entries = new ArrayList<>(envelope.entries());
