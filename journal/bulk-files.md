@@ -1,5 +1,7 @@
 # Bulk files: a journal, and one envelope at a time
 
+**Under protocol 3 [the sending engine](sending-engine.md) has replaced this.**
+
 **The problem.** `tallyrun submit` sends a file of payments. It must pay nothing twice when it is killed and run again,
 perhaps days later.
 

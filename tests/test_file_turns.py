@@ -172,6 +172,35 @@ def test_a_reference_alone_says_whether_a_file_is_another(desk, payroll):
     assert payroll.paid() == 12
 
 
+def test_a_paid_file_that_is_given_a_reference_is_still_known(desk, payroll):
+    desk.run(f"submit {payroll.write('day.csv')}")
+    counted = payroll.write("counted.csv", reference="DAY")
+    assert "begins like this one" in desk.complaint(f"submit {counted}")
+    desk.run(f"recover {counted}")
+    desk.run(f"submit {counted}")
+    desk.run(f"submit {payroll.write('next.csv', reference='NEXT')} --another")
+    assert payroll.paid() == 12
+
+
+def test_a_turn_that_repeats_a_paid_row_so_that_it_fails_does_not_undo_its_result(desk, tmp_path):
+    payroll = Payroll(desk, tmp_path, funds=5)
+    file = payroll.write("day.csv", [5])
+    desk.run(f"submit {file}")
+    lines = [json.loads(line) for line in journal(file).read_text().splitlines()]
+    [signed] = (bytes.fromhex(line["signed"]) for line in lines if "signed" in line)
+    first, row = t.Envelope.parse(signed).content.entries
+    name = first.transaction.name
+    head = desk.client.series(1, name).series.head
+    # Not afresh, no heading, and one part of one entry, which is said to be row 0.
+    note = bytes([0, 0, 1, 1, 1, 0])
+    envelope = desk.client.sign([t.Turn(1, name, head, note), row], [t.SecretKey.development(1)])
+    assert desk.client.submit(envelope).outcomes[1] == t.Outcome.INSUFFICIENT_CASH
+    payroll.fund(5)
+    desk.run(f"recover {file}")
+    desk.run(f"submit {file} --again")
+    assert payroll.paid() == 5
+
+
 def test_a_counted_file_that_is_cut_between_rows_pays_nothing(desk, payroll):
     file = payroll.write("day.csv", reference="DAY")
     whole = file.read_text()
@@ -223,7 +252,8 @@ def test_after_pruning_the_head_says_whether_a_turn_has_run(tmp_path):
         leave_a_turn_that_has_expired(desk, files[1])
         database = postgres.create()
         desk.run(f"export --postgres {database} --member 1 --once")
-        prune(desk)
+        signed = json.loads(journal(files[0]).read_text().splitlines()[-1])["signed"]
+        prune(desk, t.Envelope.parse(bytes.fromhex(signed)))
 
         assert "never sent again" in desk.run(f"submit {files[0]} --again", [6])
         assert results(files[0]) == ["unknown"] * 3
@@ -256,14 +286,16 @@ def leave_a_turn_that_has_expired(desk, file):
         print(json.dumps({"signed": bytes(envelope).hex()}), file=lines)
 
 
-def prune(desk):
+def prune(desk, envelope):
+    """All blocks so far, and the result of this envelope, which may be kept for longer."""
     height, now = desk.client.account(0).height, in_seconds(0)
     eventually(lambda: desk.client.account(0).proof.checkpoint.time > now)
     restart(desk, TIGHT)
 
     def is_pruned():
         desk.send([t.Transfer(0, 100, t.CASH, 1)] * 8_000, 0)
-        return all(
+        path = f"/v1/envelopes/{envelope.id.hex()}?wait=none"
+        return not any("certified" in desk.network.text(seat, path) for seat in range(4)) and all(
             int(desk.network.get(seat, "/v1/status")["oldest"]) > height for seat in range(4)
         )
 

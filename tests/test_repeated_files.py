@@ -147,7 +147,7 @@ def test_a_file_that_an_old_release_has_begun_ends_so_after_the_raise(request, t
         desk.fund({(payer, t.CASH): 3_000})
         with request.getfixturevalue("old_release")(release):
             desk.run(f"submit {file}", [3])
-        # The second and third envelopes have only failed, so the journal can forget one and doubt the other.
+        # The later envelopes have only failed, so the journal can forget one and doubt the other.
         lines = journal.read_text().splitlines(keepends=True)
         second = [nth for nth, line in enumerate(lines) if "signed" in json.loads(line)][1]
         journal.write_text("".join(lines[: second + 1]))
@@ -163,3 +163,14 @@ def test_a_file_that_an_old_release_has_begun_ends_so_after_the_raise(request, t
         shutil.copy(file, tmp_path / "copy.csv")
         assert "day.csv" in desk.complaint(f"submit {tmp_path}/copy.csv")
         assert payroll.paid() == 8_000
+
+
+def test_a_file_with_a_reference_that_was_paid_before_the_raise_is_known_after_it(tmp_path):
+    with open_desk(tmp_path / "network", "--no-settler", "--protocol", "2") as desk:
+        rows = "kind,from,to,asset,quantity,reference\nfile,,,,1,DAY\ntransfer,1,2,USD,1.00,\n"
+        for name in "day.csv", "copy.csv":
+            (tmp_path / name).write_text(rows)
+        desk.run(f"submit {tmp_path}/day.csv")
+        desk.run("govern raise-protocol 3")
+        desk.run("epoch --wait-for 1")
+        assert "day.csv" in desk.complaint(f"submit {tmp_path}/copy.csv")

@@ -618,6 +618,7 @@ The letters of these ids name the part that was being tested.
 | [FI114](fi114-old-note-rejects-a-settled-trade.md) | An old note had a settled trade advised as rejected | fixed |
 | [FI115](fi115-mended-date-that-lies-ahead.md) | An old journal trusts a settlement date that has been mended since | fixed |
 | [FI116](fi116-one-validator-hid-a-part.md) | One validator hid a part from a confirmation | fixed |
+| [FI130](fi130-three-ways-round-a-files-series.md) | Three ways to pay a bulk file twice in spite of its series | fixed |
 | [W2](w2-refused-correction.md) | A refused correction let its original go | fixed |
 | [W6](w6-ids-from-a-spreadsheet.md) | Ids that a spreadsheet had spoilt were signed | fixed |
 | [F10](f10-modules-share-a-count.md) | Tests of folders ran out of members if one process ran two of their modules | fixed |

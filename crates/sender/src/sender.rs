@@ -46,12 +46,17 @@ pub enum Stop {
     Refused(SeriesId, Outcome),
     #[error("an envelope expired")]
     Expired,
-    #[error("no result has come")]
+    #[error("no result has come{}", reason(refusal.as_ref(), last_failure.as_deref()))]
     Unanswered { refusal: Option<Problem>, last_failure: Option<String> },
     #[error("{0}")]
     NotKnown(String),
     #[error(transparent)]
     Failed(#[from] anyhow::Error),
+}
+
+fn reason(refusal: Option<&Problem>, last_failure: Option<&str>) -> String {
+    let refusal = refusal.map(|problem| format!("; validators refuse the envelope: {problem}"));
+    refusal.or(last_failure.map(|failure| format!("; last: {failure}"))).unwrap_or_default()
 }
 
 impl From<ReadError> for Stop {
@@ -218,8 +223,7 @@ impl<'a> Sender<'a> {
             next == Some(result.result.envelope) && result.result.previous_turn().is_some();
         if has_run {
             self.check_epochs(journal)?;
-            // If this line is lost, the head tells the next run as much.
-            journal.write_with(Event::Certified(result.into()), false)?;
+            journal.write(Event::Certified(result.into()))?;
         }
         Ok(has_run)
     }

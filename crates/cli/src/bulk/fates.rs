@@ -3,7 +3,7 @@
 //! The first *round* sends all rows in order. Each later one sends those that failed in the round before. A turn's
 //! note names a row wherever it does not follow the one that was sent before it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
@@ -23,8 +23,9 @@ pub(super) enum Event {
 
 #[derive(Default)]
 pub(super) struct Fates {
-    /// For each row that has run: the position of its latest entry.
+    /// For each row that has run: the position of its first entry, and of any later ones.
     positions: Vec<usize>,
+    retries: BTreeMap<usize, Vec<usize>>,
     /// The rows that a later round has yet to send.
     round: BTreeSet<usize>,
     /// The row after the last that ran.
@@ -40,7 +41,7 @@ impl Book for Fates {
             Event::Marked(mark) => self.mark = Some(mark),
             Event::Again { except } => {
                 let has_failed =
-                    |row: &usize| sent.recorded_fate(self.positions[*row]).has_failed();
+                    |row: &usize| sent.recorded_fate(self.position(*row, sent)).has_failed();
                 let failed = (0..self.positions.len()).filter(has_failed);
                 self.round = failed.filter(|row| !except.contains(row)).collect();
             }
@@ -58,9 +59,9 @@ impl Book for Fates {
             if self.round.pop_first() != Some(row) {
                 self.round.clear();
             }
-            match self.positions.get_mut(row) {
-                Some(latest) => *latest = position,
-                None => self.positions.push(position),
+            match row < self.reached() {
+                true => self.retries.entry(row).or_default().push(position),
+                false => self.positions.push(position),
             }
             self.next = row.saturating_add(1);
         }
@@ -74,6 +75,14 @@ impl Fates {
         self.positions.len()
     }
 
+    /// Of the entry that counts for a row that has run. A thief's turn can repeat a row that was paid, so that it fails.
+    fn position(&self, row: usize, sent: &Sent) -> usize {
+        let retries = self.retries.get(&row).into_iter().flatten();
+        retries.fold(self.positions[row], |counted, &retry| {
+            if sent.recorded_fate(counted).has_failed() { retry } else { counted }
+        })
+    }
+
     fn due(&self) -> impl Iterator<Item = usize> {
         self.round.iter().copied().chain(self.reached()..)
     }
@@ -82,8 +91,9 @@ impl Fates {
     pub(super) fn all(&self, sent: &Sent) -> impl Iterator<Item = Fate> {
         let mut in_doubt = sent.entries()..;
         (0..).map(move |row| {
-            let latest = self.positions.get(row).copied().filter(|_| !self.round.contains(&row));
-            sent.fate(latest.or_else(|| in_doubt.next()).expect("it has no end"))
+            let is_due = row >= self.reached() || self.round.contains(&row);
+            let position = (!is_due).then(|| self.position(row, sent));
+            sent.fate(position.or_else(|| in_doubt.next()).expect("it has no end"))
         })
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! The series is named by the file's first row and a number, so copies and cuts of the file meet it. Two equal
 //! payments may both be meant, so each turn's note has fingerprints of the first rows, and the user decides on files
-//! that are alike. A file that states a reference has the one series of that name.
+//! that are alike. A file that states a reference has the one series of that name, and is compared with those that state none.
 
 use std::pin::pin;
 
@@ -65,13 +65,34 @@ pub(super) async fn search(
     journal: Option<&Journal<Fates>>,
     sender: &Sender<'_>,
 ) -> Result<Search> {
+    let by_rows = scan(file, None, (party, is_another), journal, sender);
+    if file.reference.is_none() {
+        return by_rows.await;
+    }
+    let named = scan(file, file.reference, (party, false), journal, sender).await?;
+    let has_passed = is_another || journal.and_then(Journal::series) == Some(&named.series);
+    if named.is_own || !named.earlier.is_empty() || has_passed {
+        return Ok(named);
+    }
+    // The `file` row may have been added after these rows were paid.
+    Ok(Search { earlier: by_rows.await?.earlier, ..named })
+}
+
+/// Looks at the series of a reference, or else at those of the file's first row.
+async fn scan(
+    file: &BulkFile,
+    reference: Option<Reference>,
+    (party, is_another): (PartyId, bool),
+    journal: Option<&Journal<Fates>>,
+    sender: &Sender<'_>,
+) -> Result<Search> {
     let joined = journal.and_then(Journal::series).filter(|series| series.party == party);
     let first = joined.and_then(|series| series.name.as_str().rsplit('.').next()?.parse().ok());
     let first = first.unwrap_or(0);
     let has_signed = journal.is_some_and(|journal| journal.sent.has_signed());
     let mark = journal.and_then(|journal| journal.book.mark);
     let read = async |number| {
-        let series = SeriesId { party, name: name(file, number).parse()? };
+        let series = SeriesId { party, name: name(file, reference, number).parse()? };
         let last = match is_another && mark.is_none() {
             true => Last::Gone { head: sender.head(&series).await? },
             false => sender.last_turn(&series).await?,
@@ -104,20 +125,20 @@ pub(super) async fn search(
             return Ok(Search { series, is_own: true, earlier: Vec::new() });
         }
         if heading.is_none_or(|heading| repeats::are_alike(&heading.rows, &own.rows))
-            || file.reference.is_some()
+            || reference.is_some()
         {
             let story = format!("number {number}, last sent at {when}");
             earlier.push(Earlier { number, series: series.clone(), story });
         }
-        if file.reference.is_some() {
+        if reference.is_some() {
             return Ok(Search { series, is_own: false, earlier });
         }
     }
 }
 
-fn name(file: &BulkFile, number: u64) -> String {
+fn name(file: &BulkFile, reference: Option<Reference>, number: u64) -> String {
     let short = |digest: Digest| hex::encode(&digest.0[..16]);
-    match file.reference {
+    match reference {
         Some(reference) => format!("file.{}.0", short(Digest::of("bulk-reference", &reference))),
         None => format!("rows.{}.{number}", short(repeats::hash_of(&file.first))),
     }
@@ -132,13 +153,14 @@ pub(super) async fn choose(
 ) -> Result<SeriesId> {
     let party = party(file, journal, payer).await?;
     // The ledger takes none of its rows twice, so it may well be sent again.
-    let is_another = (is_another || file.beginning.rows.is_empty()) && file.reference.is_none();
+    let is_another = is_another || file.beginning.rows.is_empty();
     let Search { series, earlier, .. } =
         search(file, (party, is_another), journal, &payer.sender()).await?;
-    if earlier.is_empty() || is_another {
+    let is_taken = earlier.iter().any(|earlier| earlier.series == series);
+    if earlier.is_empty() || is_another && !is_taken {
         return Ok(series);
     }
-    Err(refusal(file.reference, &earlier).into())
+    Err(refusal(file.reference.filter(|_| is_taken), &earlier).into())
 }
 
 fn refusal(reference: Option<Reference>, earlier: &[Earlier]) -> Repeat {

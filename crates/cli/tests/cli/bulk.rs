@@ -221,3 +221,23 @@ fn a_later_run_that_fails_does_not_say_that_nothing_of_the_file_was_sent() {
     drop(held);
     assert!(shell.expect(6, "submit day.csv").contains("is damaged"));
 }
+
+#[test]
+fn a_new_real_network_takes_no_file_that_could_have_been_cut() {
+    let shell = Shell::new();
+    let _validators = crate::ceremony::found(&shell);
+    let header = "kind,from,to,asset,quantity,reference\n";
+    shell.write("bare.csv", &format!("{header}transfer,1,0,EUR,1.00,\n"));
+    shell.fails("submit bare.csv --key buyer.key", "does not say how many rows");
+    shell.ok("submit bare.csv --key buyer.key --rows 1");
+    shell.ok("submit bare.csv --key buyer.key");
+    shell.write("counted.csv", &format!("{header}file,,,,1,DAY-1\ntransfer,1,0,EUR,1.00,\n"));
+    shell.ok("submit counted.csv --key seller.key --key buyer.key");
+
+    std::fs::remove_file(shell.path("counted.csv.journal")).unwrap();
+    shell.fails("submit counted.csv --key buyer.key", "`tallyrun recover`");
+    shell.fails("recover counted.csv", "--party");
+    shell.ok("recover counted.csv --party buyer");
+    assert_eq!(shell.json("submit counted.csv --status")["counts"]["settled"], 1);
+    assert_eq!(shell.balance(0, 0), 200);
+}

@@ -19,5 +19,6 @@ mod outbox;
 mod payments;
 #[cfg(feature = "postgres-tests")]
 mod postgres;
+mod reordering;
 mod shell;
 mod terminal;
