@@ -75,7 +75,7 @@ def sdks(rust: str, python: str, java: str, **others: str) -> dict[str, list[str
 
 SENDING = (
     "transfer instruct cancel trade sweep upkeep govern submit sign book settle waive withhold "
-    "settler line prices pledge release close-out"
+    "settler line prices pledge release close-out recover"
 )
 TABLE = {
     "submit": Row(
@@ -1007,7 +1007,7 @@ def test_the_liars_forge_every_proof_of_the_api(world):
     proven = {path for path, it in document["paths"].items() if holds_a_certificate(json.dumps(it))}
     # Groups have no schema. The lab's liar forges them, in test_sdk_liar.py.
     # No reader here uses the stream, which has the same blocks as the pages.
-    assert proven == {*ANSWERS, "/v1/blocks/stream"}
+    assert {re.sub(r"{\w+}", "{id}", path) for path in proven} == {*ANSWERS, "/v1/blocks/stream"}
 
 
 def checkpoint_of(proof: dict) -> Checkpoint:
