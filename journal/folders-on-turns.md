@@ -41,3 +41,22 @@ A tester read the first draft, and found four faults. Each but the second has a 
 - Under protocol 2 the twelve bugs remain as far as they leave no sign, and what was lost before the raise stays lost.
 - A second folder that loses its journal and forgets `--series`, or a folder for several members that forgets `--party`, can meet the wrong series.
 - A turn whose result is pruned everywhere counts as accepted. Its file is never sent again, even if it had failed.
+
+## Size
+
+The aim was less code, and it was missed: `bulk/folder*` has 3,352 lines, where 0.4.1 had 3,051.
+
+| Part | 0.4.1 | Now |
+|---|---|---|
+| Guessing and detecting (`survey`, `doubt`, `note`, `abandoned`; now `survey`, `traces`) | 596 | 344 |
+| Deciding on instructions and requests (`instructing`, `cancelling`, `book`, `twins`, `inbox`) | 1,023 | 849 |
+| The record of decisions (`history`; now also `decisions`) | 208 | 355 |
+| Joining, `--new` and the fence (`series`, `fence`, `old_lines`) | | 423 |
+| Holds (`holding`) | | 104 |
+| The rest | 1,224 | 1,277 |
+
+What turns replaced was smaller than it seemed, since most of a folder is its rules for corrections, which stay. The survey cannot go while protocol 2 is supported, because a folder there would then be less safe than under 0.4.1. When that support ends, `survey.rs` and `traces.rs` can be deleted, and the folder has 3,008 lines.
+
+## The outbox in Java
+
+Java's `Outbox` without a series was to run on the engine's plain envelopes. Those are resolved in order, so one hung signer, one refused envelope or one pruned fate would have held up every other name, which [CL31](bugs/cl31-a-hung-signer-stops-an-outbox.md) had mended. So it keeps its file for each name, that logic has moved to `crates/bridge`, and the engine's outbox always has a series. Python's `Batcher` is unchanged: it hands each envelope to its caller and never retries, so it has none of the engine's logic but the gathering.

@@ -302,7 +302,7 @@ The letters of these ids name the part that was being tested.
 | [CL35](cl35-verify-refuses-a-drafts-receipt.md) | `verify` refuses the first signer's true receipt of a co-signed draft | fixed |
 | [CL36](cl36-http1-dials-without-a-bound.md) | Over HTTP/1.1 a client opens connections without a bound | fixed |
 | [CL37](cl37-a-thread-for-each-blocking-callback.md) | Java's `Outbox` takes a thread for each callback that blocks | fixed |
-| [CL50](cl50-keys-on-one-slow-signer.md) | a Java outbox floods one signer that holds many keys | open |
+| [CL50](cl50-keys-on-one-slow-signer.md) | a Java outbox floods one signer that holds many keys | fixed |
 | [CL51](cl51-endless-fails.md) | a liar could feed `Client::fails` endless pages | fixed |
 | [CL52](cl52-no-proxy-with-a-port.md) | `NO_PROXY=host:port` was not matched | fixed |
 | [CL53](cl53-endless-funding.md) | a liar could feed `obligations --funding` endless pages | fixed |

@@ -1,6 +1,6 @@
 # CL50: a Java outbox floods one signer that holds many keys
 
-State: open
+State: fixed
 
 **Who found it.** The tester of the later fixes of files, clients and the export.
 
@@ -12,4 +12,6 @@ State: open
 But all keys shared that clock, so a healthy signer of 300 ms kept a hung one in its turns. Its 200 payments took 29.7 s instead of 2.9, which is CL31 again.
 A bound for each `Signer` object would not do either, since a program may make one for each payment. Nor would a fixed bound for all.
 
-**Test.** [`cl50_keys_on_one_slow_signer.py`](../../tests/known-bugs/cl50_keys_on_one_slow_signer.py), which is expected to fail.
+**Fix.** Each list of keys has a window of its own, in `crates/bridge/src/envelope_files.rs`. It begins at one signature, grows with each that comes within two seconds, and shrinks with each that takes longer. So a hung signer is asked once, a healthy one soon for 32 at a time, and keys that share a slow device fall back to about one each.
+
+**Test.** `anOutboxDoesNotFloodOneSlowSignerThatHoldsManyKeys` in Java's `FaultsTest` has the same load.

@@ -25,6 +25,10 @@ pub(crate) enum Kind {
     /// About the end of this epoch.
     Deceived(u64),
     LaterProtocol(u32),
+    /// An outbox's folder cannot be used.
+    Disk,
+    /// An outbox has given up for now. The same call is safe.
+    Stopped,
     /// A panic.
     Internal,
 }

@@ -5,6 +5,7 @@
 //! ever enters the JVM or waits for the GIL, the host holds numbers and never pointers, and a new field in
 //! the protocol's types passes through without a change here.
 
+mod envelope_files;
 mod error;
 mod events;
 mod feed;
@@ -13,6 +14,7 @@ mod hex_text;
 mod memory_file;
 mod objects;
 mod operation;
+mod outbox;
 mod request;
 mod settings;
 mod signer;

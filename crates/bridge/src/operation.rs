@@ -21,12 +21,13 @@ use crate::{
     form::Answer,
     hex_text::Hex,
     objects::Id,
+    outbox::{Call, Opening},
     signer::Lent,
     views,
 };
 
 /// A short timeout is meant for validators. A signer that works, even by a person's touch, needs less than this.
-const LEAST_SIGNING_TIME: Duration = Duration::from_secs(30);
+pub(crate) const LEAST_SIGNING_TIME: Duration = Duration::from_secs(30);
 
 #[derive(Deserialize)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
@@ -102,6 +103,8 @@ pub(crate) enum Operation {
         nth: u64,
     },
     Survey {},
+    OpenOutbox(Opening),
+    Send(Call),
     // These have only the canonical form.
     Page {
         follower: Id,
@@ -135,8 +138,12 @@ impl Operation {
         within: Duration,
     ) -> Result<(), Error> {
         let host = bridge.host.clone();
+        let work = match (self, host.clone()) {
+            (Self::Send(call), host) => call.start(host, client, within)?,
+            (other, host) => async move { other.run(&host, &client, within).await }.boxed(),
+        };
         let task = bridge.threads.spawn(async move {
-            let result = AssertUnwindSafe(self.run(&host, &client, within)).catch_unwind().await;
+            let result = AssertUnwindSafe(work).catch_unwind().await;
             let panicked = |_| Err(Kind::Internal.because("the native library panicked"));
             let (json, bytes) = match result.unwrap_or_else(panicked) {
                 Ok(Answer { json, bytes }) => (Ok(json), bytes),
@@ -233,6 +240,8 @@ impl Operation {
             Self::Item { follower, nth } => {
                 feed(follower)?.lock().await.item(nth, within).await?.into()
             }
+            Self::OpenOutbox(opening) => json!(opening.open(host, client, within).await?).into(),
+            Self::Send(_) => unreachable!("it is queued as it starts"),
             Self::Survey {} => json!(client.survey().await).into(),
             Self::Page { follower } => feed(follower)?.lock().await.page(within).await?.into(),
             Self::EndingById { id } => {
@@ -259,7 +268,7 @@ fn verdict(form: Form, verdict: Verdict, envelope: Option<&Envelope>) -> Answer 
     form.of(verdict, |verdict| views::verdict(verdict, envelope))
 }
 
-async fn signed<T>(
+pub(crate) async fn signed<T>(
     within: Duration,
     signing: impl Future<Output = Result<T, SignError>>,
 ) -> Result<T, Error> {

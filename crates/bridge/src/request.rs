@@ -1,14 +1,14 @@
 //! What a host can ask and have answered at once.
 
-use std::{path::PathBuf, time::Duration};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tallyrun_client::{Client, check_signable};
+use tallyrun_client::{Client, Verdict, check_signable};
 use tallyrun_pkcs11::{Pin, TokenKey, Uri};
 use tallyrun_protocol::{
-    Checkpoint, Content, Digest, Entry, Height, PartyId, PublicKey, SecretKey, Signature,
-    Timestamp, development,
+    CertifiedResult, Checkpoint, Content, Digest, Entry, Height, PartyId, PublicKey, SecretKey,
+    Signature, Timestamp, development,
 };
 use tokio::sync::Mutex;
 
@@ -20,6 +20,7 @@ use crate::{
     memory_file,
     objects::Id,
     operation::Operation,
+    outbox::Outbox,
     settings::{self, Settings},
     signer::Slot,
     views,
@@ -33,11 +34,6 @@ pub(crate) enum Request {
     },
     DescribeEnvelope {
         envelope: Hex,
-    },
-    /// Whether signing these entries would give the envelope's own, however the host spells them.
-    HasEntries {
-        envelope: Hex,
-        entries: Vec<Entry>,
     },
     /// For a host that signs by itself.
     CheckSignable {
@@ -80,6 +76,13 @@ pub(crate) enum Request {
         path: PathBuf,
     },
     SaveMemoryFile {
+        id: Id,
+    },
+    CloseOutbox {
+        id: Id,
+    },
+    /// That of an outbox's receipt, as `tallyrun verify` takes it.
+    ProofOfReceipt {
         id: Id,
     },
     FollowBlocks {
@@ -180,9 +183,6 @@ impl Request {
             Self::DescribeEnvelope { envelope } => {
                 return Ok(views::envelope(&envelope.envelope()?));
             }
-            Self::HasEntries { envelope, entries } => {
-                return Ok(json!(envelope.envelope()?.content().entries == entries));
-            }
             Self::CheckSignable { content } => check_signable(&content.decode()?)?,
             Self::Weigh { entry } => return weigh(entry.decode()?),
             Self::DevelopmentSeed { party } => {
@@ -215,6 +215,14 @@ impl Request {
             }
             Self::SaveMemoryFile { id } => {
                 return Ok(json!(memory_file::save(id).err().map(|error| error.to_string())));
+            }
+            Self::CloseOutbox { id } => {
+                objects.get::<Outbox>(id).map(|outbox| outbox.close()).ok();
+                objects.release(id);
+            }
+            Self::ProofOfReceipt { id } => {
+                let certified = CertifiedResult::clone(&*objects.get::<Arc<CertifiedResult>>(id)?);
+                return Ok(json!(json!(Verdict::Certified(certified.into())).to_string()));
             }
             Self::FollowBlocks { id, client, from, index } => {
                 let blocks = objects.get::<Client>(client)?.follow(from, index);

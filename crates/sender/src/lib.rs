@@ -14,7 +14,7 @@
 //!
 //! # async fn pay(client: Client, key: SecretKey) -> Result<(), Box<dyn std::error::Error>> {
 //! let series = SeriesId { party: PartyId(0), name: "fees-2027-01-11".parse()? };
-//! let options = Options::new(Some(series), vec![Arc::new(key)]);
+//! let options = Options::new(series, vec![Arc::new(key)]);
 //! let outbox = Outbox::open("outbox".as_ref(), client, options).await?;
 //!
 //! let (from, to) = (AccountId(100), AccountId(101));

@@ -3,7 +3,7 @@
 //! Each group's note is its key, so the series says which keys have run.
 
 use std::{
-    collections::{HashMap, HashSet, VecDeque},
+    collections::{BTreeMap, HashMap, HashSet, VecDeque},
     fs,
     path::Path,
     sync::Arc,
@@ -18,7 +18,9 @@ use futures::{
 };
 use serde::{Deserialize, Serialize};
 use tallyrun_client::{Client, check_signable};
-use tallyrun_protocol::{AccountId, CertifiedResult, Content, Digest, Entry, Outcome, Timestamp};
+use tallyrun_protocol::{
+    AccountId, CertifiedResult, Content, Digest, Entry, Outcome, Timestamp, Transaction, api::Code,
+};
 use tokio::{
     sync::{mpsc, oneshot, watch},
     time::sleep,
@@ -35,12 +37,10 @@ use crate::{
 const MAX_KEY_BYTES: usize = 255;
 /// [`Outbox::room`] waits while so many calls have no answer.
 const MAX_WAITING: usize = 65_536;
-const PLAIN_AT_ONCE: usize = 64;
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
 pub struct Options {
-    /// Without one, only the folder remembers what was sent, and envelopes may commit in any order.
-    pub series: Option<SeriesId>,
+    pub series: SeriesId,
     /// They sign every envelope. The series' party must be among them.
     pub signers: Signers,
     /// For each answer of the network.
@@ -48,7 +48,7 @@ pub struct Options {
 }
 
 impl Options {
-    pub fn new(series: Option<SeriesId>, signers: Signers) -> Self {
+    pub fn new(series: SeriesId, signers: Signers) -> Self {
         Self { series, signers, timeout: Duration::from_secs(30) }
     }
 }
@@ -57,6 +57,9 @@ impl Options {
 pub struct Receipt {
     /// One for each entry that was sent under the key.
     pub outcomes: Vec<Outcome>,
+    /// The ids that they have created, and what their sweeps have moved.
+    pub created: Vec<u64>,
+    pub swept: Vec<u64>,
     /// The place of the first of them in the envelope.
     pub offset: usize,
     pub certified: Arc<CertifiedResult>,
@@ -83,9 +86,14 @@ pub enum OutboxError {
     Closed,
 }
 
-/// The [`Book`] of an outbox. For each key it has the position of the first entry, and a hash of all.
+/// The [`Book`] of an outbox.
 #[derive(Default)]
-pub struct Keyed(HashMap<[u8; 16], (usize, [u8; 8])>);
+pub struct Keyed {
+    /// The position of each key's first entry, and a hash of all.
+    keys: HashMap<[u8; 16], (usize, [u8; 8])>,
+    /// By position: the entries that may add to a result's `created` or `swept`.
+    listed: BTreeMap<usize, Transaction>,
+}
 
 #[derive(Serialize, Deserialize)]
 pub enum NoEvent {}
@@ -100,8 +108,15 @@ impl Book for Keyed {
 
     fn ran(&mut self, batch: &Batch, mut position: usize) {
         for part in batch.groups() {
-            self.0.entry(hash_of_key(part.note)).or_insert((position, hash_of(part.entries)));
-            position += part.entries.len();
+            self.keys.entry(hash_of_key(part.note)).or_insert((position, hash_of(part.entries)));
+            for Entry { transaction, .. } in part.entries {
+                let may_create = [Outcome::Settled, Outcome::Pending]
+                    .map(|outcome| transaction.creates_an_id(outcome));
+                if may_create.contains(&true) || matches!(transaction, Transaction::Sweep { .. }) {
+                    self.listed.insert(position, transaction.clone());
+                }
+                position += 1;
+            }
         }
     }
 }
@@ -143,19 +158,14 @@ impl Outbox {
         above.with_context(|| format!("cannot make the folder {name}"))?;
         let mut journal = Self::journal(folder, client.committee().network())?;
         let sender = Sender::new(client.clone(), &signers, timeout);
-        if let Some(series) = series {
-            if !sender.has_turns().await? {
-                let needed = series::FIRST_PROTOCOL;
-                return Err(
-                    anyhow!("a series needs protocol {needed}, which this network lacks").into()
-                );
-            }
-            if journal.series().is_none() {
-                make_whole(&sender, &mut journal).await?;
-            }
-            journal.join(series)?;
-            make_whole(&sender, &mut journal).await?;
+        if !sender.has_turns().await? {
+            let needed = series::FIRST_PROTOCOL;
+            return Err(
+                anyhow!("a series needs protocol {needed}, which this network lacks").into()
+            );
         }
+        journal.join(series)?;
+        make_whole(&sender, &mut journal).await?;
         let (jobs, queue) = mpsc::unbounded_channel();
         let (closing, mut is_closing) = watch::channel(false);
         let (tell, trouble) = watch::channel(None);
@@ -171,7 +181,7 @@ impl Outbox {
         };
         let keys = signers.clone();
         tokio::spawn(async move {
-            let sender = Sender::new(client, &keys, timeout).plain_at_once(PLAIN_AT_ONCE);
+            let sender = Sender::new(client, &keys, timeout);
             tokio::select! {
                 () = desk.work(&sender, &mut journal) => {}
                 Ok(()) = is_closing.changed() => {}
@@ -209,12 +219,12 @@ impl Outbox {
         });
         async move {
             queued?;
-            let Answer { proof, outcomes, is_repeat } =
+            let Answer { proof, outcomes, created, swept, is_repeat } =
                 answered.await.map_err(|_| OutboxError::Closed)??;
             let certified = proof.await?;
             let offset = outcomes.start;
             let outcomes = certified.result.outcomes[outcomes].to_vec();
-            Ok(Receipt { outcomes, offset, certified, is_repeat })
+            Ok(Receipt { outcomes, created, swept, offset, certified, is_repeat })
         }
     }
 
@@ -289,6 +299,8 @@ type Proof = Shared<BoxFuture<'static, Result<Arc<CertifiedResult>, OutboxError>
 struct Answer {
     proof: Proof,
     outcomes: std::ops::Range<usize>,
+    created: Vec<u64>,
+    swept: Vec<u64>,
     is_repeat: bool,
 }
 
@@ -327,8 +339,7 @@ struct Desk {
 
 impl Desk {
     async fn work(&mut self, sender: &Sender<'_>, journal: &mut Journal<Keyed>) {
-        // Without a series it asks the network nothing until there is something to send.
-        let mut is_whole = journal.series().is_some() && journal.sent.is_whole();
+        let mut is_whole = journal.sent.is_whole();
         loop {
             if self.returned.is_empty() {
                 let Some(job) = self.queue.recv().await else { return };
@@ -346,7 +357,16 @@ impl Desk {
             self.taken.append(&mut self.returned);
             std::mem::swap(&mut self.taken, &mut self.returned);
             let reason = format!("{stop:#}");
-            if matches!(stop, Stop::Failed(_) | Stop::Refused(..)) {
+            let needs_a_person = match &stop {
+                Stop::Unanswered { refusal: Some(problem), .. } => {
+                    matches!(
+                        problem.code,
+                        Code::UnknownSigner | Code::Suspended | Code::WrongNetwork
+                    )
+                }
+                stop => matches!(stop, Stop::Failed(_) | Stop::Refused(..)),
+            };
+            if needs_a_person {
                 let queued = std::iter::from_fn(|| self.queue.try_recv().ok());
                 for job in self.returned.drain(..).chain(queued) {
                     job.answer.send(Err(OutboxError::Interrupted(reason.clone()))).ok();
@@ -359,7 +379,7 @@ impl Desk {
 
     /// For a job whose key has run.
     fn answer(&mut self, job: Job, journal: &Journal<Keyed>) {
-        let (position, hash) = journal.book.0[&job.id];
+        let (position, hash) = journal.book.keys[&job.id];
         let mut answer = || {
             if hash != hash_of(&job.entries) {
                 return Err(OutboxError::KeyInUse);
@@ -372,7 +392,24 @@ impl Desk {
                 (nth, proven(result.clone(), self.client.clone(), self.timeout).boxed().shared())
             });
             let outcomes = offset..offset + job.entries.len();
-            Ok(Answer { proof: proof.clone(), outcomes, is_repeat: !job.is_sent })
+            // The first id is the turn's own.
+            let (mut ids, mut amounts) =
+                (result.result.created.iter().skip(1), result.result.swept.iter());
+            let (mut created, mut swept) = (Vec::new(), Vec::new());
+            let listed =
+                journal.book.listed.range(position + 1 - offset..position + job.entries.len());
+            for (&place, transaction) in listed {
+                let outcome = result.result.outcomes[place + offset - position];
+                let is_own = |_: &&u64| place >= position;
+                if transaction.creates_an_id(outcome) {
+                    created.extend(ids.next().filter(is_own));
+                } else if outcome == Outcome::Settled
+                    && matches!(transaction, Transaction::Sweep { .. })
+                {
+                    swept.extend(amounts.next().filter(is_own));
+                }
+            }
+            Ok(Answer { proof: proof.clone(), outcomes, created, swept, is_repeat: !job.is_sent })
         };
         let answer = answer();
         job.answer.send(answer).ok();
@@ -405,7 +442,7 @@ impl Source<Keyed> for Desk {
                 returned => returned,
             };
             let Some(mut job) = next else { return Poll::Ready(Ok(None)) };
-            if journal.book.0.contains_key(&job.id) {
+            if journal.book.keys.contains_key(&job.id) {
                 self.answer(job, journal);
             } else if self.flying.insert(job.id) {
                 job.is_sent = true;
@@ -421,7 +458,8 @@ impl Source<Keyed> for Desk {
     }
 
     fn advanced(&mut self, journal: &Journal<Keyed>) {
-        while let Some(job) = self.taken.pop_front_if(|job| journal.book.0.contains_key(&job.id)) {
+        while let Some(job) = self.taken.pop_front_if(|job| journal.book.keys.contains_key(&job.id))
+        {
             self.flying.remove(&job.id);
             self.answer(job, journal);
             self.trouble.send_if_modified(|trouble| trouble.take().is_some());

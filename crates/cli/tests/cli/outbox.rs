@@ -9,18 +9,13 @@ use tallyrun_sender::{Options, Outbox, OutboxError, Receipt, SeriesId, Stop};
 
 use crate::shell::{OPENING_CASH, Shell};
 
-async fn open(
-    shell: &Shell,
-    folder: &str,
-    series: Option<&str>,
-    home: usize,
-) -> Result<Outbox, Stop> {
+async fn open(shell: &Shell, folder: &str, series: &str, home: usize) -> Result<Outbox, Stop> {
     let genesis = serde_json::from_str(&shell.read("net/genesis.json")).unwrap();
     let validators = shell.validators();
     let urls = validators.iter().map(|validator| validator["api"].as_str().unwrap());
     let client =
         Client::new(Verifier::new(&genesis).unwrap(), Config { home, ..Config::new(urls) });
-    let series = series.map(|name| SeriesId { party: PartyId(0), name: name.parse().unwrap() });
+    let series = SeriesId { party: PartyId(0), name: series.parse().unwrap() };
     let options = Options::new(series, vec![Arc::new(development::party_key(PartyId(0)))]);
     Outbox::open(&shell.path(folder), client.unwrap(), options).await
 }
@@ -47,7 +42,7 @@ fn place(receipt: &Receipt) -> (u64, usize) {
 async fn keys_run_once_and_in_order_also_from_an_old_folder_or_an_empty_one() {
     let shell = Shell::new();
     let _devnet = shell.devnet("");
-    let outbox = open(&shell, "first", Some("fees"), 0).await.unwrap();
+    let outbox = open(&shell, "first", "fees", 0).await.unwrap();
     let mut first = pay_fees(&outbox, 0..10).await;
     for folder in ["old", "rebuilt"] {
         fs::create_dir(shell.path(folder)).unwrap();
@@ -55,14 +50,14 @@ async fn keys_run_once_and_in_order_also_from_an_old_folder_or_an_empty_one() {
     }
     first.extend(pay_fees(&outbox, 10..30_000).await);
     assert!(first.iter().map(place).is_sorted() && !first.iter().any(|receipt| receipt.is_repeat));
-    assert!(open(&shell, "first", Some("fees"), 0).await.is_err());
+    assert!(open(&shell, "first", "fees", 0).await.is_err());
     outbox.close().await;
     let late = outbox.send("late", transfer(100, 101, 1), Vec::new()).await;
     assert_eq!(late.unwrap_err(), OutboxError::Closed);
 
     assert!(shell.json("recover rebuilt")["turns"].as_u64() > Some(1));
     for folder in ["first", "old", "empty", "rebuilt"] {
-        let outbox = open(&shell, folder, Some("fees"), 1).await.unwrap();
+        let outbox = open(&shell, folder, "fees", 1).await.unwrap();
         let again = pay_fees(&outbox, 0..30_001).await;
         assert!(
             first
@@ -78,8 +73,8 @@ async fn keys_run_once_and_in_order_also_from_an_old_folder_or_an_empty_one() {
 async fn two_copies_that_send_at_once_pay_each_key_once() {
     let shell = Shell::new();
     let _devnet = shell.devnet("");
-    let one = open(&shell, "one", Some("fees"), 0).await.unwrap();
-    let other = open(&shell, "other", Some("fees"), 2).await.unwrap();
+    let one = open(&shell, "one", "fees", 0).await.unwrap();
+    let other = open(&shell, "other", "fees", 2).await.unwrap();
     for start in (0..24_000).step_by(8_000) {
         // They begin at different keys, so that their turns are rivals.
         let (ones, others) = tokio::join!(
@@ -95,7 +90,7 @@ async fn two_copies_that_send_at_once_pay_each_key_once() {
 async fn a_bad_call_spoils_no_other_and_a_key_keeps_its_first_result() {
     let shell = Shell::new();
     let _devnet = shell.devnet("--validators 1");
-    let outbox = open(&shell, "outbox", Some("fees"), 0).await.unwrap();
+    let outbox = open(&shell, "outbox", "fees", 0).await.unwrap();
     let theirs = || vec![Arc::new(development::party_key(PartyId(1))) as _];
     let calls = [
         outbox.send("", transfer(100, 101, 1), Vec::new()),
@@ -117,23 +112,14 @@ async fn a_bad_call_spoils_no_other_and_a_key_keeps_its_first_result() {
     assert_eq!(shell.balance(100, 0), OPENING_CASH - 1);
 
     outbox.close().await;
-    let refusal = open(&shell, "outbox", Some("other"), 0).await.err().unwrap();
+    let refusal = open(&shell, "outbox", "other", 0).await.err().unwrap();
     assert!(refusal.to_string().contains("another series"), "{refusal}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn under_protocol_2_the_folder_alone_remembers() {
+async fn under_protocol_2_it_says_what_it_needs() {
     let shell = Shell::new();
     let _devnet = shell.devnet("--validators 1 --protocol 2");
-    let refusal = open(&shell, "outbox", Some("fees"), 0).await.err().unwrap();
+    let refusal = open(&shell, "outbox", "fees", 0).await.err().unwrap();
     assert!(refusal.to_string().contains("needs protocol 3"), "{refusal}");
-    for _ in 0..2 {
-        let outbox = open(&shell, "outbox", None, 0).await.unwrap();
-        pay_fees(&outbox, 0..5_000).await;
-        outbox.close().await;
-        // As if it had died before it heard of the last result.
-        let journal = shell.read("outbox/outbox.journal");
-        shell.write("outbox/outbox.journal", &journal[..journal.len() - 10]);
-    }
-    assert_eq!(shell.balance(100, 0), OPENING_CASH - 5_000);
 }

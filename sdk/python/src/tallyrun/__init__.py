@@ -61,6 +61,7 @@ from .notices import (
     Settled,
 )
 from .obligations import DuePlace, ListedObligation, Mark, Obligation, Obligor
+from .outbox import Outbox, Receipt
 from .parties import (
     AdmitParty,
     ChangeGovernors,
@@ -222,6 +223,7 @@ __all__ = [
     "Once",
     "OpenAccount",
     "OtherEndError",
+    "Outbox",
     "Outcome",
     "Parameters",
     "PendingInstruction",
@@ -238,6 +240,7 @@ __all__ = [
     "Quotas",
     "Quote",
     "RaiseProtocol",
+    "Receipt",
     "Reconfiguration",
     "Reconfigure",
     "Redeem",

@@ -12,7 +12,7 @@ import logging
 import queue
 import threading
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from typing import Any, NamedTuple
 
 from . import _native
@@ -51,6 +51,7 @@ class Bridge:
         self._ids = itertools.count(_FIRST_FREE)
         self._waiters: dict[int, _Waiter] = {}
         self._wishes: queue.SimpleQueue[bytes | None] = queue.SimpleQueue()
+        self._lent: dict[int, dict[int, Signer]] = {}
         self._starting = threading.Lock()
         self._unstarted: list[Callable[[], None]] = [self._collect_events]
         settings["forgeries"] = _FORGERIES
@@ -104,6 +105,21 @@ class Bridge:
         finally:
             self._request("release", id=id_)
 
+    async def open_outbox(self, keys: Sequence[Signer], timeout: float, **fields: object) -> int:
+        id_ = next(self._ids)
+        self._lent[id_] = lent = {next(self._ids): key for key in keys}
+        signers = [{"listener": number, "key": key.public.hex()} for number, key in lent.items()]
+        try:
+            await self.run("open_outbox", timeout, id=id_, signers=signers, **fields)
+        except BaseException:
+            self.close_outbox(id_)
+            raise
+        return id_
+
+    def close_outbox(self, id_: int) -> None:
+        self._request_slowly("close_outbox", id=id_)
+        del self._lent[id_]
+
     def _request(self, name: str, **fields: object) -> Any:
         return unwrap(self._native.call(json.dumps({name: fields})))
 
@@ -139,6 +155,9 @@ class Bridge:
                 _log.warning(message, forgery["validator"], forgery["reason"])
             elif waiter := self._waiters.get(listener):
                 by_loop[waiter.get_loop()].append((waiter, (text, data)))
+            else:
+                for key in (lent[listener] for lent in [*self._lent.values()] if listener in lent):
+                    threading.Thread(target=self._sign, args=(key, text), daemon=True).start()
         for loop, outcomes in by_loop.items():
             # A loop that has been closed waits for nothing.
             with contextlib.suppress(RuntimeError):
@@ -148,16 +167,19 @@ class Bridge:
     def _sign_passes(self, reader: Signer) -> None:
         """It has a thread of its own, since a device may be slow."""
         while text := self._wishes.get():
-            wish = json.loads(text)
-            if not self._request("is_wanted", slot=wish["slot"]):
-                continue
-            try:
-                digest = bytes.fromhex(wish["message"])[-32:]
-                signature = {"Ok": checked_signature(reader, digest).hex()}
-            except Exception as failure:
-                _log.warning("the reader's key cannot sign a pass", exc_info=True)
-                signature = {"Err": repr(failure)}
-            self._request("signed", slot=wish["slot"], signature=signature)
+            self._sign(reader, text)
+
+    def _sign(self, key: Signer, text: bytes) -> None:
+        wish = json.loads(text)
+        if not self._request("is_wanted", slot=wish["slot"]):
+            return
+        try:
+            digest = bytes.fromhex(wish["message"])[-32:]
+            signature = {"Ok": checked_signature(key, digest).hex()}
+        except Exception as failure:
+            _log.warning("the key %s cannot sign", key.public.hex(), exc_info=True)
+            signature = {"Err": repr(failure)}
+        self._request("signed", slot=wish["slot"], signature=signature)
 
 
 def milliseconds(seconds: float | None) -> int:

@@ -80,6 +80,7 @@ final class Bridge {
     throw switch (result.at("/Err/kind").asText()) {
       case "invalid" -> new IllegalArgumentException(message);
       case "closed" -> new IllegalStateException(message);
+      case "disk" -> new UncheckedIOException(new IOException(message));
       case "signer" -> new SignerException(message, null);
       case "refused" -> new RefusedException(message);
       case "deadline" -> new DeadlineException(message);

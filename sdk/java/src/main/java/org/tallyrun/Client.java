@@ -25,8 +25,8 @@ import java.util.function.Function;
  */
 public final class Client implements AutoCloseable {
   final long id = Bridge.newId();
-  private final Operations operations = new Operations(id);
-  private final Duration timeout;
+  final Operations operations = new Operations(id);
+  final Duration timeout;
   private final LentSigner reader;
 
   /** The {@link Network#id}. */
@@ -281,7 +281,7 @@ public final class Client implements AutoCloseable {
         () -> Bridge.release(follower));
   }
 
-  private static Verdict verdict(JsonNode json) {
+  static Verdict verdict(JsonNode json) {
     return Json.readVariant(json, Verdict.class).orElseThrow();
   }
 

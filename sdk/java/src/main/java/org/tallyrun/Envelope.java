@@ -56,11 +56,6 @@ public final class Envelope {
     return List.of(Json.read(described.get("entries"), Entry[].class));
   }
 
-  /** By their bytes, in which a time has no microseconds, and a number only one spelling. */
-  boolean hasEntries(List<Entry> entries) {
-    return Bridge.request("has_entries", "envelope", hex(), "entries", entries).asBoolean();
-  }
-
   String hex() {
     return described.get("bytes").asText();
   }

@@ -8,13 +8,19 @@ final class LentSigner {
   private static final int SIGNATURE_BYTES = 64;
 
   private final long listener = Bridge.newId();
-  private final Signer signer;
+  private volatile Signer signer;
   private final PublicKey key;
   private volatile Throwable lastFailure;
 
   LentSigner(Signer signer) {
     this.signer = signer;
     this.key = signer.publicKey();
+  }
+
+  /** From now on it asks this one, which has the same key. */
+  LentSigner through(Signer latest) {
+    signer = latest;
+    return this;
   }
 
   /** Begins to listen, and returns how Rust is to reach this signer. */

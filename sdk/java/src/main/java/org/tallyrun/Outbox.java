@@ -1,24 +1,23 @@
 package org.tallyrun;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URLEncoder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
@@ -27,29 +26,23 @@ import java.util.concurrent.ForkJoinWorkerThread;
 /**
  * Sends each piece of business at most once, however often the program crashes and asks again.
  *
- * <p>The caller names each piece, as by its own order number. Its envelope is synced to a file of
- * that name before it leaves, and from then on the same name sends the same envelope. The entries
- * are signed a second time only when that envelope is proven to have expired. The folder also keeps
- * the ends of epochs that the client has verified, so that retired keys cannot give that proof,
- * and the height of each result, so that no read after a restart is older.
+ * <p>The caller names each piece, as by its own order number. With a series, the ledger knows which
+ * names have run, so the folder may be lost, old or copied. Calls then run in their order, and many
+ * share an envelope.
  *
- * <p><b>The folder is what makes this so.</b> Keep it on a disk that survives the program, and
- * delete a file only when its name will never be sent again.
+ * <p>Without one, each name has a file with its envelope, which is signed a second time only when
+ * it is proven to have expired. <b>The folder is then all that prevents a second payment.</b> Keep
+ * it on a disk that survives the program, and delete a file only when its name will never be sent
+ * again.
+ *
+ * <p>The folder also keeps the ends of epochs that the client has verified, and the height of each
+ * result, so that no read after a restart is older.
  */
 public final class Outbox implements AutoCloseable {
   /** Opening the lock's file a second time in one process, and closing it, would drop the lock. */
   private static final Set<Path> OPEN_FOLDERS = ConcurrentHashMap.newKeySet();
 
-  /** Each envelope that is being signed takes a thread here, and another for its signer. */
-  private static final int SIGNED_AT_ONCE = 32;
-
-  /** After so long a signature leaves its thread here to envelopes under other keys. */
-  private static final long SLOW_SIGNATURE_MS = 500;
-
-  private final Executor signing = Bridge.atMost(SIGNED_AT_ONCE, "tallyrun-outbox-signing");
-  private final Turns<List<PublicKey>> turns = new Turns<>(SIGNED_AT_ONCE, signing);
-
-  /** For the other steps that wait for the disk. No code of the caller's runs on it. */
+  /** For the steps that wait for the disk. No code of the caller's runs on it. */
   private final Executor files = Bridge.atMost(1, "tallyrun-outbox-files");
 
   private static final int CALLBACKS_AT_ONCE = 64;
@@ -65,12 +58,20 @@ public final class Outbox implements AutoCloseable {
   /** The number by which Rust knows the file of the client's memory. */
   private final long memory = Bridge.newId();
 
-  /** The latest call for each name that is under way. A further one waits for it. */
-  private final Map<String, CompletableFuture<Verdict>> underWay = new ConcurrentHashMap<>();
+  private final long id = Bridge.newId();
+  private final boolean hasSeries;
+
+  /** A call that has timed out is still signed, so a series keeps its signers until it closes. */
+  private final Map<PublicKey, LentSigner> kept = new ConcurrentHashMap<>();
+
+  /** The calls of one envelope are answered together, and share its proof. */
+  private volatile Map.Entry<String, String> lastProof = Map.entry("", "");
 
   private volatile boolean closed;
 
-  private Outbox(Path folder, Client client, FileChannel lock) throws IOException {
+  private Outbox(Path folder, Client client, FileChannel lock, JsonNode series, Signer... signers)
+      throws IOException {
+    this.hasSeries = series != null;
     this.folder = folder;
     this.client = client;
     this.lock = lock;
@@ -81,6 +82,30 @@ public final class Outbox implements AutoCloseable {
       Bridge.release(memory);
       throw new IOException("cannot use " + file + ": " + failure.asText());
     }
+    ObjectNode opening = Json.object("id", id, "folder", folder.toString(), "memory", memory);
+    opening.set("series", series);
+    opening.putArray("signers").addAll(lend(keep(signers)));
+    JsonNode operation = Json.object("open_outbox", opening);
+    try {
+      client.operations.start(operation, client.timeout, List.of(), opened -> opened).join();
+    } catch (CompletionException refusal) {
+      release();
+      throw new IOException(refusal.getCause().getMessage(), refusal.getCause());
+    }
+  }
+
+  /**
+   * Opens the folder for this party's series, which needs protocol 3, and fetches the turns that
+   * the folder lacks. Names that were sent from this folder without a series stay sent, as long as
+   * their files are kept.
+   *
+   * @param signers they sign every envelope, and the party's key must be among them
+   * @throws IOException also if validators cannot be reached, or have pruned those turns
+   */
+  public static Outbox open(
+      Path path, Client client, PartyId party, String series, Signer... signers)
+      throws IOException {
+    return open(path, client, Json.object("party", party, "name", series), signers);
   }
 
   /**
@@ -90,6 +115,11 @@ public final class Outbox implements AutoCloseable {
    * @throws IOException also if another outbox has it open, in this process or in another
    */
   public static Outbox open(Path path, Client client) throws IOException {
+    return open(path, client, (JsonNode) null);
+  }
+
+  private static Outbox open(Path path, Client client, JsonNode series, Signer... signers)
+      throws IOException {
     if (!Files.isDirectory(path)) {
       Files.createDirectory(path);
     }
@@ -104,7 +134,7 @@ public final class Outbox implements AutoCloseable {
       if (lock.tryLock() == null) {
         throw new IOException("another process is using " + folder);
       }
-      return new Outbox(folder, client, lock);
+      return new Outbox(folder, client, lock, series, signers);
     } catch (IOException | RuntimeException failure) {
       if (lock != null) {
         lock.close();
@@ -119,24 +149,30 @@ public final class Outbox implements AutoCloseable {
    * them. Cancelling the future does not stop that. Its callbacks may block. Up to 64 of an
    * outbox's run at once, besides those that wait for another future.
    *
-   * @return {@link Verdict.Certified} is final. After any other verdict, or a failure, call this
+   * @param signers with a series, those that sign besides the outbox's own
+   * @return {@link Verdict.Certified} is final, and has the outcomes of these entries alone.
+   *     After any other verdict, or a failure, call this
    *     again. It fails with an {@link IllegalArgumentException} if the name was used for other
    *     entries or in another network, and with an {@link UncheckedIOException} if the folder
    *     cannot be used.
    */
   public CompletableFuture<Verdict> send(String name, List<Entry> entries, Signer... signers) {
     Path file = folder.resolve(URLEncoder.encode(name, UTF_8) + ".envelope");
-    Job job = new Job(file, List.copyOf(entries), signers.clone());
-    CompletableFuture<Verdict> sending =
-        underWay.compute(
-            name,
-            (same, earlier) ->
-                (earlier == null ? CompletableFuture.completedFuture(null) : earlier)
-                    .handle((verdict, failure) -> job)
-                    .thenComposeAsync(this::run, files)
-                    .thenApplyAsync(this::remembered, files));
-    sending.whenComplete((verdict, failure) -> underWay.remove(name, sending));
-    return sending.whenCompleteAsync((verdict, failure) -> {}, callbacks);
+    List<LentSigner> lent =
+        hasSeries ? keep(signers) : Arrays.stream(signers).map(LentSigner::new).toList();
+    long proof = Bridge.newId();
+    ObjectNode call = Json.object("outbox", id, "key", name, "entries", entries, "proof", proof);
+    call.put("file", file.toString()).putArray("signers").addAll(lend(lent));
+    return client
+        .operations
+        .start(
+            Json.object("send", call),
+            client.timeout,
+            hasSeries ? List.of() : lent,
+            verdict -> Client.verdict(withProof(verdict, proof)))
+        .whenComplete((verdict, failure) -> Bridge.release(proof))
+        .thenApplyAsync(this::remembered, files)
+        .whenCompleteAsync((verdict, failure) -> {}, callbacks);
   }
 
   /**
@@ -147,13 +183,43 @@ public final class Outbox implements AutoCloseable {
   public synchronized void close() throws IOException {
     if (!closed) {
       closed = true;
-      Bridge.release(memory);
+      release();
       lock.close();
       OPEN_FOLDERS.remove(folder);
     }
   }
 
-  private record Job(Path file, List<Entry> entries, Signer[] signers) {}
+  private void release() {
+    Bridge.request("close_outbox", "id", id);
+    Bridge.release(memory);
+    kept.values().forEach(LentSigner::release);
+  }
+
+  private List<LentSigner> keep(Signer... signers) {
+    return Arrays.stream(signers)
+        .map(
+            signer ->
+                kept.computeIfAbsent(signer.publicKey(), key -> new LentSigner(signer))
+                    .through(signer))
+        .toList();
+  }
+
+  private static List<JsonNode> lend(List<LentSigner> signers) {
+    return signers.stream().map(LentSigner::lend).toList();
+  }
+
+  private JsonNode withProof(JsonNode verdict, long proof) {
+    if (verdict.get("certified") instanceof ObjectNode result && !result.has("proof")) {
+      String envelope = result.get("envelope").asText();
+      Map.Entry<String, String> last = lastProof;
+      if (!last.getKey().equals(envelope)) {
+        last = Map.entry(envelope, Bridge.request("proof_of_receipt", "id", proof).asText());
+        lastProof = last;
+      }
+      result.put("proof", last.getValue());
+    }
+    return verdict;
+  }
 
   /** Saves the height, and any end that Rust could not save at once. */
   private <T> T remembered(T value) {
@@ -165,68 +231,6 @@ public final class Outbox implements AutoCloseable {
           new IOException("cannot save the epochs in " + folder + ": " + failure.asText()));
     }
     return value;
-  }
-
-  private CompletableFuture<Verdict> run(Job job) {
-    Envelope saved;
-    try {
-      saved = Envelope.parse(Files.readAllBytes(job.file));
-      // An earlier call may have renamed the file and then failed, or crashed, before this step.
-      sync(folder);
-    } catch (NoSuchFileException neverSent) {
-      return signAndSend(job);
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
-    }
-    if (!saved.network().equals(client.network)) {
-      throw new IllegalArgumentException(
-          job.file + " is for another network, where it may have settled: " + saved.network());
-    }
-    if (!saved.hasEntries(job.entries)) {
-      throw new IllegalArgumentException(job.file + " holds other entries than these");
-    }
-    return client
-        .submit(saved)
-        .thenCompose(
-            verdict ->
-                verdict instanceof Verdict.Expired
-                    ? signAndSend(job)
-                    : CompletableFuture.completedFuture(verdict));
-  }
-
-  private CompletableFuture<Verdict> signAndSend(Job job) {
-    return CompletableFuture.supplyAsync(
-            () -> Arrays.stream(job.signers).map(Signer::publicKey).toList(), signing)
-        .thenCompose(keys -> turns.run(keys, () -> signAndSave(job)))
-        .thenCompose(client::submit);
-  }
-
-  private CompletableFuture<Envelope> signAndSave(Job job) {
-    requireOpen();
-    CompletableFuture<Envelope> signed = client.sign(job.entries, job.signers);
-    signed
-        .handle((envelope, failure) -> null)
-        .completeOnTimeout(null, SLOW_SIGNATURE_MS, MILLISECONDS)
-        .join();
-    // A late one is saved by the thread that brings it, or it would age behind those yet unsigned.
-    return signed.thenApply(
-        envelope -> {
-          save(job.file, remembered(envelope));
-          return envelope;
-        });
-  }
-
-  /** Afterwards the file holds the whole of this envelope; after a failure, nothing has left. */
-  private synchronized void save(Path file, Envelope envelope) {
-    requireOpen();
-    try {
-      Path partial = Files.write(folder.resolve("partial"), envelope.bytes());
-      sync(partial);
-      Files.move(partial, file, ATOMIC_MOVE);
-      sync(folder);
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
-    }
   }
 
   private void requireOpen() {

@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -270,6 +271,39 @@ class ClientTest {
   }
 
   @Test
+  void anOutboxWithASeriesPaysOnceFromAnyFolderAndKeepsWhatWasSentWithoutOne(@TempDir Path folder)
+      throws Exception {
+    PartyId party = new PartyId(91);
+    Path first = folder.resolve("first");
+    try (Outbox outbox = Outbox.open(first, client)) {
+      outbox.send("before", payment(191, 1_000), key(91)).join();
+    }
+    var opening = List.of(new Transaction.OpenAccount(party).withReference("NEW"));
+    var accounts = new HashSet<Long>();
+    for (Path each : List.of(first, first, folder.resolve("empty"))) {
+      try (Outbox outbox = Outbox.open(each, client, party, "day", key(91))) {
+        var payments =
+            LongStream.range(0, 200).mapToObj(n -> outbox.send("P" + n, payment(191, 1))).toList();
+        var openings = List.of(outbox.send("A", opening), outbox.send("B", opening, key(91)));
+        for (var call : payments) {
+          assertEquals(List.of(Outcome.SETTLED), ((Verdict.Certified) call.join()).outcomes());
+        }
+        openings.forEach(call -> accounts.addAll(((Verdict.Certified) call.join()).created()));
+        var paid = (Verdict.Certified) payments.get(199).join();
+        assertTrue(paid.created().isEmpty() && devnet.commandLineVerifies(paid.proof()));
+        failure(IllegalArgumentException.class, outbox.send("P0", payment(191, 2)));
+        if (each.equals(first)) {
+          var before = outbox.send("before", payment(191, 1_000), key(91));
+          assertInstanceOf(Verdict.Certified.class, before.join());
+        }
+      }
+    }
+    assertEquals(2, accounts.size());
+    assertEquals(1_200, paidOutOf(client, 191));
+    assertThrows(IOException.class, () -> Outbox.open(first, client));
+  }
+
+  @Test
   void anOutboxKnowsItsEntriesAgainAlthoughATimeHasMicroseconds(@TempDir Path folder)
       throws Exception {
     Instant date = Instant.ofEpochSecond(Instant.now().getEpochSecond() + 86_400, 123_000);
@@ -326,7 +360,7 @@ class ClientTest {
   @Test
   void aSignerThatHangsHoldsUpNoOtherKeyOfAnOutbox(@TempDir Path folder) throws Exception {
     var mended = new CountDownLatch(1);
-    var asked = new CountDownLatch(32);
+    var asked = new CountDownLatch(1);
     Signer hung =
         new Signer() {
           @Override

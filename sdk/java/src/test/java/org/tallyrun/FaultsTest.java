@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -61,6 +63,35 @@ class FaultsTest {
       }
       verdicts.forEach(verdict -> assertInstanceOf(Verdict.Certified.class, verdict.join()));
       assertEquals(401, paidOutOf(client, 100));
+    }
+  }
+
+  @Test
+  void anOutboxDoesNotFloodOneSlowSignerThatHoldsManyKeys(@TempDir Path folder) throws IOException {
+    var device = new Semaphore(1, true);
+    record Remote(Signer key, Semaphore device) implements Signer {
+      @Override
+      public PublicKey publicKey() {
+        return key.publicKey();
+      }
+
+      @Override
+      public byte[] sign(byte[] message) throws Exception {
+        device.acquire();
+        try {
+          Thread.sleep(100);
+          return key.sign(message);
+        } finally {
+          device.release();
+        }
+      }
+    }
+    try (Client client = devnet.client().timeout(Duration.ofSeconds(30)).build();
+        Outbox outbox = Outbox.open(folder.resolve("outbox"), client)) {
+      IntStream.range(0, 450)
+          .mapToObj(n -> outbox.send("P" + n, payment(n % 20, 1), new Remote(key(n % 20), device)))
+          .toList()
+          .forEach(call -> assertInstanceOf(Verdict.Certified.class, call.join()));
     }
   }
 
