@@ -25,8 +25,10 @@ fn a_file_builds_the_same_state_as_the_rules_it_was_written_from() {
     let state = open_with(&rows, &rows).unwrap();
     // Only those rules give appointments, and only from protocol 2 on.
     let ruled = |protocol| State::genesis(&Genesis { protocol, ..genesis(20_000) }, None).unwrap();
-    let instructions = ruled(1).summary().instructions;
-    assert_eq!(state.summary(), StateSummary { instructions, ..ruled(2).summary() });
+    let no_guards = Some(GuardProof::section_root(0, Digest::ZERO));
+    let sections = Sections::new(ruled(1).summary().instructions, &[None, None, no_guards]);
+    let instructions = sections.digest();
+    assert_eq!(state.summary(), StateSummary { instructions, ..ruled(3).summary() });
     assert_eq!(
         state.registry().supply(AssetId::CASH),
         16 * 10_u64.pow(15) + 19_984 * 10_u64.pow(8)
