@@ -104,6 +104,36 @@ fn a_pause_on_the_way_costs_no_rate() {
     assert_eq!((link.slowdowns[Slowdown::Queue as usize], link.bytes_per_second), (0, 12_500_000));
 }
 
+/// chrony's top speed.
+const SLEWS: [f64; 2] = [-1.0 / 12.0, 1.0 / 12.0];
+
+#[test]
+fn a_clock_that_is_slewed_slows_no_link_at_either_end() {
+    for (slew, local) in SLEWS.into_iter().flat_map(|slew| [(slew, false), (slew, true)]) {
+        let mut world = World::connected(4, Conditions { local, ..Conditions::default() });
+        for (slew, length) in [(0.0, 2), (slew, 10), (0.0, 3)] {
+            world.conditions.slew = slew;
+            world.work(length * SECOND, 10_000);
+        }
+        for link in [world.link(SENDER, PEER), world.link(PEER, SENDER)] {
+            assert_eq!(link.slowdowns[Slowdown::Queue as usize], 0, "at a slew of {slew}");
+        }
+        assert!(world.lateness(Prompt, 1.0) < 50 * MS);
+    }
+}
+
+#[test]
+fn a_true_queue_is_kept_short_after_a_slew() {
+    for slew in SLEWS {
+        let mut world = World::connected(10, Conditions { slew, ..narrow(SECOND) });
+        world.work(5 * SECOND, 1_000);
+        world.conditions.slew = 0.0;
+        let (used, overflowed) = overload(&mut world);
+        assert!(used > 0.5 && overflowed == 0.0);
+        assert!(world.lateness(Urgent, 0.5) < 50 * MS);
+    }
+}
+
 #[test]
 fn a_stated_rate_is_shared_evenly_and_never_overflows_a_policer() {
     let mut world = World::connected(10, narrow(15 * MS));
