@@ -55,6 +55,7 @@ class Office:
             said = await s.insist(*step)
         files = sorted(s.out.glob("*.xml"))
         net.note("advised", member=s.member, h=int(json.loads(said)["height"]), numbers=[int(it.name[:12]) for it in files], confirmed=[confirmed(it) for it in files if "sese.025" in it.name])
+        s.advised = int(json.loads(said)["height"])
         for at, has_ex_date in zip(times, (False, True, False)):
             await s.look_back(at, has_ex_date)
 
@@ -66,7 +67,7 @@ class Office:
         held = [[int(text(page, "SfkpgAcct/Id")), int(text(it, "OthrId/Id")[1:]), int(text(it, "Unit"))] for page in pages for it in page.iterfind(".//{*}BalForAcct")]
         paid = [[int(it["to"]), int(it["quantity"])] for it in rows(folder / "payments.csv") if int(it["to"]) in accounts_of(s.member)]
         claims = [[it["kind"], int(it["from"] or it["account"]), int(it["quantity"])] for file in [folder / f"claims-{s.member}.csv", *folder.glob(f"claims-{s.member}-part*.csv")] for it in rows(file)]
-        s.net.note("register", member=s.member, at=at, has_ex_date=has_ex_date, h=int(json.loads(said)["height"]), held=sorted(held), paid=sorted(paid), claims=sorted(claims))
+        s.net.note("register", member=s.member, at=at, has_ex_date=has_ex_date, h=int(json.loads(said)["height"]), least_h=s.advised, held=sorted(held), paid=sorted(paid), claims=sorted(claims))
 
 
 async def work(net, psql, url, die_with_parent):
@@ -83,7 +84,7 @@ def text(element, path):
 
 
 def rows(path):
-    return list(csv.DictReader(path.read_text().splitlines())) if path.exists() else []
+    return list(it for it in csv.DictReader(path.read_text().splitlines()) if it["kind"] != "file") if path.exists() else []
 
 
 def confirmed(path):
@@ -149,6 +150,7 @@ def claims_on(obligations, member):
 def judge_register(register, expected, flag, seen):
     member, held, claims = register["member"], expected["held"], expected["claims"]
     claims.sort()
+    if register["h"] < register["least_h"]: flag("P3 a read of statements or entitlements is of an older export than the one before", {}, member=member, at=register["at"])
     seen.update({"statements compared": len(held), "dividends compared": len(expected["paid"]), "claims compared": len(claims)})
     if differ := {name: [register[name][:5], it[:5]] for name, it in expected.items() if register[name] != it}:
         flag("P3 a read of statements or entitlements differs from the serial ledger", {}, member=member, at=register["at"], differ=differ)

@@ -24,6 +24,7 @@ use self::{
 };
 use crate::{
     assets::{self, Assets, Unit},
+    bulk,
     dates::{self, SettlementDate},
     instructions::show_exact_time,
     output::{Exit, Output},
@@ -183,7 +184,7 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<Exit> {
     let Payments { file, count: payments, sum } = distribution.pay(args.from, &others)?;
     let on_each_debt = distribution.claims(&register.debts, &args.carrying)?;
     let claims = Vec::from_iter(on_each_debt.iter().filter(|claim| claim.amount != 0).cloned());
-    let mut folder = Folder::read(&args.out)?;
+    let mut folder = Folder::read(&args.out, bulk::needs_count(&session))?;
     folder.check(
         file.as_deref(),
         &HashSet::from_iter(on_each_debt.iter().flat_map(Claim::references)),

@@ -29,6 +29,10 @@ const COUNTS_FROM_PROTOCOL: u32 = 3;
 pub(super) const UNCOUNTED: &str = "does not say how many rows it has, so a cut between two would not show; begin it \
                                     with a row of the kind `file`, or give --rows";
 
+pub(crate) fn needs_count(session: &Session) -> bool {
+    !session.genesis.is_development() && session.genesis.protocol >= COUNTS_FROM_PROTOCOL
+}
+
 pub(super) struct BulkFile {
     pub path: PathBuf,
     pub journal_path: PathBuf,
@@ -73,9 +77,7 @@ impl BulkFile {
         let (assets, (mut spool, premises, summary)) = Assets::naming(session, read).await?;
         let Summary { reference, unsignable, receivers } = summary;
         let is_counted = reference.is_some() || totals.rows.is_some();
-        let genesis = &session.genesis;
-        let needs_count = !genesis.is_development() && genesis.protocol >= COUNTS_FROM_PROTOCOL;
-        ensure!(is_counted || !is_new || !needs_count, "{} {UNCOUNTED}", path.display());
+        ensure!(is_counted || !is_new || !needs_count(session), "{} {UNCOUNTED}", path.display());
         receivers.check(session, &assets).await?;
         let beginning = Beginning::of(path, &mut spool)?;
         let repeatable = repeats::repeatable(&mut spool)?.next();
