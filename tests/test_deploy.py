@@ -59,6 +59,20 @@ def query(network, tmp_path):
         prometheus.kill()
 
 
+def test_the_metrics_are_in_the_format_that_was_asked_for(network):
+    def scrape(accept: str) -> tuple[str, str]:
+        request = urllib.request.Request(f"{network.urls[0]}/metrics", headers={"Accept": accept})
+        with urllib.request.urlopen(request) as answer:
+            return answer.headers.get_content_type(), answer.read().decode()
+
+    for accept in "text/plain;version=0.0.4", "*/*":
+        kind, text = scrape(accept)
+        assert kind == "text/plain" and "\ntallyrun_build_info{" in text
+        subprocess.run(["promtool", "check", "metrics"], input=text, text=True, check=True)
+    kind, text = scrape("application/openmetrics-text;version=1.0.0,text/plain;q=0.5")
+    assert kind == "application/openmetrics-text" and text.endswith("# EOF\n")
+
+
 def test_promtool_accepts_the_config_and_the_alerts_fire_when_they_should():
     subprocess.run(["promtool", "check", "config", "prometheus.yml"], cwd=DEPLOY, check=True)
     subprocess.run(["promtool", "test", "rules", "alerts.test.yml"], cwd=DEPLOY, check=True)

@@ -150,6 +150,12 @@ def test_in_a_container(machines):
     start_beside_two_packages(machines, steps)
     survives_a_reload(machines, reload, "podman logs tallyrun")
     machines["alder"].run("podman stop tallyrun; [ $(podman wait tallyrun) = 0 ]")
+    boot = """
+        for unit in $(cat /etc/enabled-units); do
+            $(sed -n 's/^ExecStart=//p' /lib/systemd/system/$unit.service | sed 's/$LOGGING//')
+        done
+        [ -n "$(podman ps --quiet --filter name=tallyrun)" ]"""
+    machines["alder"].run(f"{boot}\n{steps[-1].splitlines()[-1]}\npodman stop tallyrun")
 
 
 def test_on_kubernetes_as_far_as_that_goes_without_a_cluster(machines):

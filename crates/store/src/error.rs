@@ -5,6 +5,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use rustix::io::Errno;
 use tallyrun_protocol::Height;
 
 use crate::{damage::is_bad_sector, layout};
@@ -19,14 +20,14 @@ pub enum Error {
     )]
     Pruned,
     /// Nothing is lost: what was appended waits in memory, and a later sync may succeed.
-    #[error("no space is left for {}; free some, or set a retention budget", .0.display())]
+    #[error("no space is left for {}, on the disk, among its inodes or in this user's quota; free some, or set a retention budget", .0.display())]
     Full(PathBuf),
     #[error("{} is damaged at byte {offset}; {}", path.display(), remedy(path))]
     Damaged { path: PathBuf, offset: u64 },
     /// The system may have dropped the data, so no later sync will claim otherwise.
-    #[error("syncing {} failed ({cause}); check the disk, then start again", path.display())]
+    #[error("syncing {} failed ({cause}); give the pool room if the volume is thinly provisioned, or else check the disk, and then mount the volume anew and start again", path.display())]
     SyncFailed { path: PathBuf, cause: String },
-    #[error("cannot use {} ({cause}); check the disk and the permissions", path.display())]
+    #[error("cannot use {} ({cause}); {}", path.display(), disk_remedy(cause))]
     Io { path: PathBuf, cause: io::Error },
     #[error("another process is using {}; stop it, or choose another data folder", .0.display())]
     Locked(PathBuf),
@@ -53,6 +54,29 @@ impl Error {
 
     pub(crate) fn damaged(path: impl Into<PathBuf>, offset: impl Into<u64>) -> Self {
         Self::Damaged { path: path.into(), offset: offset.into() }
+    }
+}
+
+/// What an operator can do about a file that the system has refused for this reason.
+pub fn disk_remedy(cause: &io::Error) -> &'static str {
+    match Errno::from_io_error(cause) {
+        Some(Errno::ACCESS | Errno::PERM) => "give this user the permissions to read and write it",
+        Some(Errno::NOSPC) => "free some space, or some inodes",
+        Some(Errno::DQUOT) => "raise this user's quota on the disk",
+        Some(Errno::ROFS) => {
+            "mount the volume for writing, or let the unit write there, but check the file system first if errors have made it read-only"
+        }
+        // What the system failed to write stays unreadable for as long as it is in the cache.
+        Some(Errno::IO) => {
+            "give the pool room if the volume is thinly provisioned, and mount the volume anew; if the error stays, replace the disk"
+        }
+        Some(Errno::STALE | Errno::NODEV | Errno::NXIO) => "attach the volume, and mount it anew",
+        Some(Errno::MFILE | Errno::NFILE) => "raise the limit on open files",
+        Some(Errno::FBIG) => "raise the limit on the size of a file",
+        Some(Errno::NOENT | Errno::NOTDIR | Errno::ISDIR) => {
+            "check the path, and that the volume is mounted"
+        }
+        _ => "check the disk and its file system",
     }
 }
 
@@ -91,6 +115,28 @@ impl<T> At<T> for io::Result<T> {
                 Err(Error::damaged(path, offset))
             }
             _ => self.at(path),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_way_in_which_a_disk_fails_gets_its_own_remedy() {
+        for (errno, remedy) in [
+            (Errno::IO, "mount the volume anew"),
+            (Errno::ROFS, "for writing"),
+            (Errno::NOSPC, "inodes"),
+            (Errno::DQUOT, "quota"),
+            (Errno::STALE, "mount it anew"),
+            (Errno::MFILE, "open files"),
+            (Errno::ACCESS, "permissions"),
+        ] {
+            let message = Err::<(), _>(errno.into()).at(Path::new("file")).unwrap_err().to_string();
+            assert!(message.contains(remedy), "{message}");
+            assert_eq!(message.contains("permissions"), errno == Errno::ACCESS, "{message}");
         }
     }
 }

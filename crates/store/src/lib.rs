@@ -28,7 +28,7 @@ mod store;
 mod stranded;
 
 pub use backfill::WholeHeight;
-pub use error::{Error, Result};
+pub use error::{Error, Result, disk_remedy};
 pub use folder::set_aside;
 pub use heights::Heights;
 pub use reader::{Lookup, Reader};

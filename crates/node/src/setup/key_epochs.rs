@@ -165,9 +165,10 @@ impl KeyEpochs {
 
     fn unwritable(&self, error: &io::Error) -> anyhow::Error {
         anyhow!(
-            "cannot keep the proofs of epochs in {}: {error}; make that a folder which this user can \
-             write to, or name another as `key_epochs`, on another disk than the data",
-            self.folder.display()
+            "cannot keep the proofs of epochs in {}: {error}; {}, or name another folder \
+             as `key_epochs`, on another disk than the data",
+            self.folder.display(),
+            tallyrun_store::disk_remedy(error)
         )
     }
 }

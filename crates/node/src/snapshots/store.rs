@@ -128,12 +128,12 @@ impl SnapshotStore {
             }
         }
         for draft in paths.iter().filter(|path| is_draft(path)) {
-            fs::remove_file(draft).with_context(|| self.unusable())?;
+            fs::remove_file(draft).map_err(|cause| self.unusable(cause))?;
         }
         damaged.into_iter().try_for_each(|path| tallyrun_store::set_aside(path))?;
         // The last run may have been killed between naming a snapshot and syncing that name.
         if !files.kept.is_empty() {
-            self.sync_names().with_context(|| self.unusable())?;
+            self.sync_names().map_err(|cause| self.unusable(cause))?;
         }
         *self.files.lock() = files;
         Ok(())
@@ -444,18 +444,19 @@ impl SnapshotStore {
 
     /// All files in the folder, the oldest first.
     fn paths(&self, dir: &Path) -> Result<Vec<PathBuf>> {
-        if !dir.try_exists().with_context(|| self.unusable())? {
+        if !dir.try_exists().map_err(|cause| self.unusable(cause))? {
             return Ok(Vec::new());
         }
         let entries = fs::read_dir(dir).and_then(Iterator::collect::<io::Result<Vec<_>>>);
-        let mut paths =
-            Vec::from_iter(entries.with_context(|| self.unusable())?.iter().map(DirEntry::path));
+        let mut paths = Vec::from_iter(
+            entries.map_err(|cause| self.unusable(cause))?.iter().map(DirEntry::path),
+        );
         paths.sort();
         Ok(paths)
     }
 
-    fn unusable(&self) -> String {
-        format!("cannot use {}; check its permissions", self.dir.display())
+    fn unusable(&self, cause: io::Error) -> tallyrun_store::Error {
+        tallyrun_store::Error::Io { path: self.dir.clone(), cause }
     }
 
     fn path(&self, height: Height) -> PathBuf {
@@ -466,8 +467,11 @@ impl SnapshotStore {
 /// A file that cannot be read now, or not by this release, may still be sound, so that stops the start.
 fn unless_damaged<T>(read: Result<T, SnapshotError>) -> Result<Option<T>> {
     match read {
-        Err(error @ SnapshotError::Io { .. }) => {
-            anyhow::bail!("{error}; check the disk and the permissions, or move that file aside")
+        Err(ref error @ SnapshotError::Io { ref error, .. }) => {
+            anyhow::bail!(
+                "{error}; {}, or move that file aside",
+                tallyrun_store::disk_remedy(error)
+            )
         }
         Err(error @ SnapshotError::UnknownVersion { .. }) => Err(error.into()),
         read => Ok(read.map_err(|error| tracing::warn!("{error}")).ok()),
