@@ -77,6 +77,7 @@ does not have was measured on one of those.
 | [Followers](followers.md) | A page is verified before it is parsed, and only a few are on their way, so a follower's memory has a bound. |
 | [One table of proven reads](proven-reads.md) | Every read of every reader meets a change of epoch and a retired quorum, in one test. |
 | [The export](export.md) | A block tells all that it moved, so the copy into PostgreSQL can run in parallel, or keep one member's part. |
+| [libpq](libpq.md) | The export keeps its own connection, since libpq with TLS needs Perl and make to build. |
 | [Dividends](dividends.md) | A claim goes by the settlement date, since the ledger knows no trade date. Later dates opt in. |
 
 ## Execution and storage

@@ -40,13 +40,19 @@ def copy_of(database: str) -> str:
 
 
 def take_back_to_format_11(database: str) -> None:
-    """It undoes as much of the steps to formats 12 and 13 as they need to run again."""
+    """It undoes as much of the steps to formats 12 and 13 as they need to run again.
+
+    What the view `obligations` shows is only renamed, since readers in the tests need that view.
+    """
     undo = """
         ALTER TABLE progress DROP block_time CASCADE;
         DROP TABLE turns;
         ALTER TABLE accounts DROP needs_consent CASCADE;
         ALTER TABLE written_dated_instructions DROP withheld CASCADE;
-        ALTER TABLE written_obligations DROP low_withheld CASCADE, DROP high_withheld CASCADE;
+        ALTER TABLE written_obligations RENAME low_withheld TO low_left_over;
+        ALTER TABLE written_obligations RENAME high_withheld TO high_left_over;
+        ALTER TABLE written_obligations ALTER low_left_over DROP NOT NULL;
+        ALTER TABLE written_obligations ALTER high_left_over DROP NOT NULL;
         ALTER TABLE obligation_events DROP low_withheld CASCADE, DROP high_withheld CASCADE;
         ALTER TABLE written_obligations DROP opening_quantity, DROP opening_cash;
         ALTER TABLE opening_instructions RENAME TO left_over;

@@ -28,7 +28,7 @@ def desk(tmp_path):
 
 @pytest.fixture
 def browser(tmp_path):
-    """Playwright keeps each tab that it drives visible, so this orders Chromium over its own API."""
+    """Playwright keeps each tab that it drives visible, so this uses the API of Chromium."""
     profile = tmp_path / "profile"
     options = ["--headless", "--no-sandbox", "--disable-background-networking", "--no-first-run"]
     options += ["--remote-debugging-port=0", f"--user-data-dir={profile}", "about:blank"]

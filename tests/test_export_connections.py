@@ -14,7 +14,6 @@ import pytest
 import trustme
 
 from devnet import PATIENCE, TALLYRUN, Devnet, eventually
-from known_issue import KnownIssue
 from outside import ports
 from pooler import POOL, pooler_of
 from readers import Postgres, ask
@@ -286,7 +285,6 @@ def test_each_host_gets_its_own_fallback_and_password(network, books, tmp_path):
             assert status == 0, errors
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="EX38")
 def test_a_self_signed_certificate_may_be_its_own_authority(network, server_files):
     own, key = server_files / "self.pem", server_files / "self.key"
     request = "openssl req -x509 -nodes -subj /CN=localhost -addext subjectAltName=DNS:localhost"
@@ -300,6 +298,4 @@ def test_a_self_signed_certificate_may_be_its_own_authority(network, server_file
             url = f"{postgres.create()}?sslmode=verify-full&sslrootcert={own}"
             assert ask(url, "SELECT 1") == "1"
             status, errors = export_once(network, url)
-    if "CaUsedAsEndEntity" in errors:
-        raise KnownIssue(errors)
     assert status == 0, errors

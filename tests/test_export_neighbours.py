@@ -1,9 +1,9 @@
 """An exporter gets along with the database's readers, and with other exporters."""
 
 import contextlib
-import re
 import signal
 import subprocess
+from itertools import permutations
 from urllib.parse import urlsplit
 
 import pytest
@@ -11,7 +11,6 @@ import pytest
 from desk import open_desk
 from devnet import PATIENCE, eventually
 from exports import copy_of, take_back_to_format_11
-from known_issue import KnownIssue
 from pooler import pooler_of
 from readers import Postgres, ask
 from test_export_failover import pay
@@ -64,51 +63,106 @@ def test_a_migration_deadlocks_with_no_reader(desk, books, order):
             assert exporter.returncode == 0
 
 
-def test_readers_in_opposite_orders_cannot_put_a_migration_off_for_ever(desk, books, tmp_path):
-    take_back_to_format_11(books)
-    views, log = ["balances", "transactions"], tmp_path / "log"
-    with contextlib.ExitStack() as stack, log.open("a") as errors:
-        for nth, order in enumerate([views, views[::-1]] * 3):
+@contextlib.contextmanager
+def restless_readers(books, folder, orders):
+    """Gives the file that has their errors."""
+    with contextlib.ExitStack() as stack, (log := folder / "log").open("a") as errors:
+        for nth, order in enumerate(orders):
             reads = "".join(f"SELECT count(*), pg_sleep(0.1) FROM {view};\n" for view in order)
-            (script := tmp_path / f"{nth}.sql").write_text(f"BEGIN;\n{reads}COMMIT;\n" * 2_000)
+            (script := folder / f"{nth}.sql").write_text(f"BEGIN;\n{reads}COMMIT;\n" * 2_000)
             command = ["psql", books, "-vVERBOSITY=sqlstate", "-XAtqf", script]
             reader = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=errors)
             stack.enter_context(reader)
             stack.callback(reader.kill)
             assert reader.stdout.readline()
-        with exporting(desk, f"{books} --until 1") as exporter:
-            assert exporter.wait(2 * PATIENCE) == 0
-    # A deadlock, and the rest of its transaction.
-    assert set(re.findall(r"ERROR: +(\w{5})", log.read_text())) <= {"40P01", "25P02"}
+        yield log
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="EX51")
-def test_a_server_that_hangs_behind_a_pooler_is_left_and_ends_a_reader(desk, books):
-    server = urlsplit(books).netloc.split("@")[1]
+OPPOSITE_ORDERS = list(permutations(["balances", "transactions"])) * 3
+ALL_ORDERS = list(permutations(["balances", "transactions", "obligations"]))
+
+
+@pytest.mark.parametrize("orders", [OPPOSITE_ORDERS, ALL_ORDERS], ids=["two", "three"])
+def test_readers_in_opposite_orders_neither_put_a_migration_off_nor_fail(
+    desk, books, tmp_path, orders
+):
+    take_back_to_format_11(books)
+    with (
+        restless_readers(books, tmp_path, orders) as log,
+        exporting(desk, f"{books} --until 1") as exporter,
+    ):
+        assert exporter.wait(2 * PATIENCE) == 0
+    assert log.read_text() == ""
+
+
+def test_with_a_single_session_a_migration_gets_past_such_readers_too(desk, books, tmp_path):
+    take_back_to_format_11(books)
+    with (
+        restless_readers(books, tmp_path, OPPOSITE_ORDERS),
+        pooler_of(books, size=1) as pooler,
+        exporting(desk, f"{pooler.url} --until 1") as exporter,
+    ):
+        assert exporter.wait(2 * PATIENCE) == 0
+
+
+def dividend(desk, url: str) -> str:
+    time = desk.client.account(0).proof.checkpoint.time
+    terms = f"S1 --at {time} --rate 1 --from 0 --event Q1 --out dividend-{time}"
+    return f"entitlements {terms} --postgres {url}"
+
+
+@pytest.mark.parametrize("way_on", ["a second host", "the pooler's standby"])
+def test_a_server_that_hangs_behind_a_pooler_is_left_and_ends_a_reader(desk, books, way_on):
+    server, standby = urlsplit(books).netloc.split("@")[1], copy_of(books)
     with (
         host_that_can_hang(books) as (host, hung),
         pooler_of(books.replace(server, host), size=30) as pooler,
         contextlib.ExitStack() as stack,
     ):
         hosts = urlsplit(pooler.url).netloc.split("@")[1] + f",{server}"
-        url = f"{books.replace(server, hosts)}?connect_timeout=5"
-        time = desk.client.account(0).proof.checkpoint.time
-        dividend = f"entitlements S1 --at {time} --rate 1 --from 0 --out hung --postgres {url}"
-        exporter = stack.enter_context(exporting(desk, url))
+        url = books.replace(server, hosts) if way_on == "a second host" else pooler.url
+        words = dividend(desk, f"{url}?connect_timeout=5&application_name=reader")
+        exporter = stack.enter_context(exporting(desk, f"{url}?connect_timeout=5"))
         assert_it_goes_on(desk, books, exporter)
         with locked(books, "obligation_events"):
-            reader = stack.enter_context(running(desk, dividend, stderr=subprocess.PIPE))
+            reader = stack.enter_context(running(desk, words, stderr=subprocess.PIPE))
             waiting_for(books, "obligation_events")
-            hung.set()
-        _, height = pay(desk)
-        # Without a pooler, both notice within twice their `connect_timeout`.
-        with contextlib.suppress(subprocess.TimeoutExpired):
-            exporter.wait(20)
-        assert exporter.poll() is None
-        if reader.poll() is None or ask(books, f"SELECT height < {height} FROM progress") == "t":
-            raise KnownIssue
+            sessions = "application_name = 'reader' AND state = 'idle in transaction'"
+            eventually(lambda: ask(books, f"SELECT pid FROM pg_stat_activity WHERE {sessions}"))
+            with locked(books, "progress IN EXCLUSIVE MODE"):
+                waiting_for(books, "progress")
+                hung.set()
+        if way_on != "a second host":
+            pooler.fail_over_to(books := standby)
         assert_it_goes_on(desk, books, exporter)
         assert "check the URL" in reader.communicate(timeout=PATIENCE)[1]
+
+
+def test_a_reader_that_has_a_pools_only_session_waits_for_its_slow_query(desk, books):
+    with pooler_of(books, size=1) as pooler, contextlib.ExitStack() as lock:
+        words = dividend(desk, f"{pooler.url}?connect_timeout=4")
+        pay(desk)
+        desk.run(f"export --once --postgres {books}")
+        lock.enter_context(locked(books, "obligation_events"))
+        with running(desk, words) as reader:
+            waiting_for(books, "obligation_events")
+            has_waited = "SELECT true FROM pg_locks WHERE now() - waitstart > '10 s'"
+            eventually(lambda: ask(books, has_waited))
+            lock.close()
+            assert reader.wait(PATIENCE) == 0
+
+
+def test_a_slow_step_that_fills_each_of_two_pools_is_finished_in_the_end(desk, books):
+    slow = """
+        CREATE FUNCTION dawdle() RETURNS trigger LANGUAGE plpgsql
+            AS 'BEGIN PERFORM pg_sleep(7); RETURN NULL; END';
+        CREATE TRIGGER slow AFTER UPDATE ON progress FOR EACH ROW
+            WHEN (NEW.height > OLD.height) EXECUTE FUNCTION dawdle()"""
+    ask(books, slow)
+    with pooler_of(books, size=1) as first, pooler_of(books, size=1) as second:
+        url = first.url.replace("@", f"@{urlsplit(second.url).netloc.split('@')[1]},")
+        with exporting(desk, f"{url}?connect_timeout=2 --until 2") as exporter:
+            assert exporter.wait(2 * PATIENCE) == 0
 
 
 def test_one_that_has_frozen_in_its_folds_is_ended_with_two_sessions_to_spare(desk, books):

@@ -364,10 +364,10 @@ The letters of these ids name the part that was being tested.
 | [EX35](ex35-once-never-ends.md) | `--once` beside a running exporter does not end over a slow line | fixed |
 | [EX36](ex36-password-file-passed-over.md) | A password file that serves `psql` is passed over | fixed |
 | [EX37](ex37-three-needless-refusals.md) | Three needless refusals at the start | fixed |
-| [EX38](ex38-self-signed-certificate.md) | The export refuses certificates that `psql` takes | open |
+| [EX38](ex38-self-signed-certificate.md) | The export refuses certificates that `psql` takes | fixed |
 | [EX50](ex50-migration-never-gets-its-locks.md) | short readers can starve the export's migration | fixed |
-| [EX51](ex51-hung-server-behind-a-pooler.md) | the export did not notice a server that hung behind a pooler | open |
-| [EX52](ex52-any-named-authority-is-trusted.md) | the export trusts named authorities that `psql` refuses | open |
+| [EX51](ex51-hung-server-behind-a-pooler.md) | the export did not notice a server that hung behind a pooler | fixed |
+| [EX52](ex52-any-named-authority-is-trusted.md) | the export trusts named authorities that `psql` refuses | fixed |
 | [FE1](fe1-small-mtu.md) | On a path whose packets are too small, a validator sticks and says `no quorum` | fixed |
 | [FE2](fe2-expiring-certificate.md) | Health stays good when the API's certificate has expired, and a reload takes such a one | fixed |
 | [FE3](fe3-ipv6-only.md) | The configs of a ceremony with IPv6 addresses alone do not start | fixed |
@@ -644,3 +644,5 @@ The letters of these ids name the part that was being tested.
 | [O45](o45-the-check-sends-nothing.md) | Among 100 validators, the check from outside sent nothing for 5 s and blamed the network | fixed |
 | [O46](o46-a-new-client-meets-a-fault.md) | The check from outside timed clients that could not yet confirm the epoch | fixed |
 | [W7 to W9](w7-console-says-what-is-not-so.md) | The console said what was not so | fixed |
+| [W12](w12-a-slewed-clock-slows-links.md) | A clock that was being slewed slowed its validator's links | fixed |
+| [W14 to W16](w14-operators-are-misled.md) | A container did not return after a boot, `/metrics` had the wrong format, and errors of the disk named the wrong remedy | fixed |

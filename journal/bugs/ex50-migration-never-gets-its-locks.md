@@ -8,9 +8,9 @@ State: fixed
 
 **Cause.** Since EX30's fix it gives its locks back whenever a reader queues behind them.
 
-**Fix.** After 10 s of giving way it insists. It keeps its locks, and waits so that PostgreSQL's check finds the deadlock at the reader, and fails that reader's query.
+**First fix.** After 10 s of giving way it insists. It keeps its locks, and waits so that PostgreSQL's check finds the deadlock at the reader, and fails that reader's query.
 
-Somebody must lose. While the migration holds one view, each reader of the other order takes the second and waits for the first, and only its failure frees the second.
+We believed that somebody must lose. While the migration holds one view, each reader of the other order takes the second and waits for the first, and only its failure frees the second.
 
 | Option | |
 |---|---|
@@ -19,6 +19,10 @@ Somebody must lose. While the migration holds one view, each reader of the other
 | Cancel the readers | The exporter's role seldom may |
 | **Insist after 10 s** | The finder's readers: done in 12 s, and 6 queries failed. Three views in all six orders: 26 s, and 30 |
 
-**Test.** `test_readers_in_opposite_orders_cannot_put_a_migration_off_for_ever`. The finder's script also demanded that no query fails. The test allows that for a deadlock, and `test_a_migration_deadlocks_with_no_reader` still forbids it where giving way works.
+That fix failed readers' queries, and its test allowed it, although the finder's script did not.
 
-**Cost.** Those queries, once for each upgrade.
+**Fix.** After 3 s of giving way, the migration shares each busy relation and has a further session wait to lock it. New readers queue behind that *gate* while they hold nothing. A reader that is halfway through queues there too, but once the migration waits for it, PostgreSQL finds a cycle that it can solve by reordering the queue, and fails nobody. When all have drained, the locks are free. Only an exporter that can get no such sessions still insists.
+
+**Test.** `test_readers_in_opposite_orders_neither_put_a_migration_off_nor_fail` demands again that no query fails, with two views and with three in all six orders.
+
+**Cost.** One session for each busy relation, for some seconds.

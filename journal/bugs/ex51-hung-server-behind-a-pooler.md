@@ -1,6 +1,6 @@
 # EX51: the export did not notice a server that hung behind a pooler
 
-State: open
+State: fixed
 
 **Who found it.** It stood among the limits, as what [EX5's fix](ex5-hung-first-server.md) left.
 
@@ -12,4 +12,9 @@ State: open
 Behind a balancer by least connections those queries reach the other server, so a sound `entitlements` gave up after 60 s of one query. A pool without a free session looked like a hung server too.
 To count only silence would mend the first, but miss a pooler that has gone over to a standby.
 
-**Test,** expected to fail: `test_a_server_that_hangs_behind_a_pooler_is_left_and_ends_a_reader`.
+**Fix.** A reader opens a second transaction on its own server, if it can get one, and asks that for signs of life. Neither a full pool nor a balancer can delay its answer. Without one the reader waits, as before.
+An exporter cannot spare such a session, but it loses only time by moving. It moves if a query gets no answer while another host gives one, or if its host now leads to another primary. Its patience doubles with each move of the first kind, so a slow step that fills its own pool is finished in the end.
+
+**Test.** `test_a_server_that_hangs_behind_a_pooler_is_left_and_ends_a_reader`, with a second host and with a pooler that goes over to a standby. The two tests after it have the full pools that the first attempt took for hung servers.
+
+**Cost.** One more session for each reader, and one query at each start.

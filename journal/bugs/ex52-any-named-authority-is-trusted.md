@@ -1,6 +1,6 @@
 # EX52: the export trusts named authorities that `psql` refuses
 
-State: open
+State: fixed
 
 **Found by** the tester of the attempt at [EX38](ex38-self-signed-certificate.md). It is older than that attempt.
 
@@ -18,8 +18,6 @@ It agreed with `psql` on our 15 cases, nine of which had failed. But of a tester
 | A root with a serial of over 21 bytes, a path length over 255, or BER's `TRUE` | `x509-cert` cannot parse it, so it was dropped |
 | A root that may issue only by `nsCertType` or Microsoft's purpose SGC | OpenSSL still honours these |
 
-**What is left to try.** Keep every anchor but those that are shown to be bad. The file is trusted, so an intermediate can stay one if its issuer's name leads to a valid root there, without a check of that signature.
-What cannot be parsed stays too. There was no time left for a tester to try this.
+**Fix.** At each connection an authority counts only if it is current, may issue, and is a root or leads to one through others that count. An intermediate stays an anchor, so a signature that `ring` cannot check is no reason to refuse it. `x509-parser` reads the roots that `x509-cert` could not. See [the decision](../libpq.md).
 
-**Test,** expected to fail: `test_it_judges_the_named_authority_as_psql_does` in `tests/test_export_certificates.py`.
-`test_it_takes_the_named_authorities_that_psql_takes` beside it passes, and has an intermediate of a kind that the attempt refused.
+**Test.** `tests/test_export_certificates.py` compares each verdict with that of `psql`. It has each kind in the table above but BER's `TRUE`, which OpenSSL's commands do not write.

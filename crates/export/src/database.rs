@@ -1,5 +1,6 @@
 //! Connecting to PostgreSQL, and loading rows into it in bulk.
 
+mod certificate;
 mod connection;
 mod hosts;
 mod options;
@@ -7,6 +8,8 @@ mod password;
 mod protection;
 mod server;
 mod syntax;
+mod trust;
+mod witness;
 
 use std::{error::Error as _, fmt::Write, path::PathBuf, pin::pin, str::FromStr, time::Duration};
 
@@ -17,6 +20,7 @@ use tokio_postgres::{Config, error::SqlState};
 pub(crate) use self::{
     connection::{Activity, Connection, Transaction},
     server::Server,
+    witness::Witness,
 };
 use self::{
     hosts::{Host, SESSION_KINDS},

@@ -5,7 +5,8 @@
 -- stays for long, all locks are given back, and that relation comes first in the next round.
 --
 -- Readers that take two of them in opposite orders, and never all pause, can keep that up for ever. So after some time
--- it insists: it waits until the check of a reader that waits for it finds the deadlock, and fails that reader's query.
+-- it gives up, which leaves them to `gates.rs`. Where that has no sessions, it is run again and insists: it waits until
+-- the check of a reader that waits for it finds the deadlock, and fails that reader's query.
 DO $$
 DECLARE
     -- A reader locks a view before what it is made of, which is mostly older.
@@ -14,7 +15,8 @@ DECLARE
         JOIN pg_class ON oid = to_regclass(name) ORDER BY relkind = 'v' DESC, oid DESC);
     brief integer := (SELECT greatest(setting::integer / 2, 1) FROM pg_settings WHERE name = 'deadlock_timeout');
     most_waits integer := 2;
-    insists_from timestamptz;
+    insists boolean := INSISTS;
+    gives_up_at timestamptz;
     is_waited_for boolean;
     target regclass;
 BEGIN
@@ -28,7 +30,7 @@ BEGIN
                         WHERE (held.relation, datname) = (target, current_database())
                           AND held.granted AND NOT asked.granted);
                     IF waits = most_waits OR is_waited_for
-                        AND NOT (waits < 4 AND most_waits > 10 AND clock_timestamp() > insists_from)
+                        AND NOT (waits < 4 AND most_waits > 10 AND insists)
                     THEN
                         RAISE lock_not_available;
                     ELSIF is_waited_for THEN
@@ -47,11 +49,13 @@ BEGIN
                 PERFORM set_config('lock_timeout', brief::text, true);
             END LOOP;
             SET LOCAL lock_timeout = 0;
+            SET LOCAL tallyrun.has_locks = true;
             RETURN;
         EXCEPTION WHEN lock_not_available THEN
             wanted := target || array_remove(wanted, target);
             most_waits := most_waits + 1;
-            insists_from := coalesce(insists_from, clock_timestamp() + interval '10 s');
+            gives_up_at := coalesce(gives_up_at, clock_timestamp() + interval '3 s');
+            EXIT WHEN clock_timestamp() > gives_up_at AND NOT insists;
         END;
     END LOOP;
 END $$

@@ -2,7 +2,11 @@
 //!
 //! Validators prune their history, so an export may be the only copy of it, and cannot be made anew.
 
-use crate::{Database, Error, database::Transaction};
+use crate::{
+    Database, Error,
+    database::{Server, Transaction},
+    gates,
+};
 
 /// That of release 0.3.0.
 const OLDEST_FORMAT: i32 = 10;
@@ -49,11 +53,22 @@ pub(crate) async fn pending<'a>(
 }
 
 /// Takes each lock that the `pending` steps and the views need, and that a reader could hold.
-pub(crate) async fn lock_out_readers(sql: &Transaction<'_>, pending: &[&str]) -> Result<(), Error> {
+pub(crate) async fn lock_out_readers(
+    sql: &Transaction<'_>,
+    server: &Server,
+    pending: &[&str],
+) -> Result<(), Error> {
     let views = VIEWS.lines().filter_map(|line| line.strip_prefix("CREATE OR REPLACE VIEW "));
     let mut names = ALTERED[STEPS.len() - pending.len()..].concat();
     names.extend(views.filter_map(|rest| rest.split(' ').next()));
-    Ok(sql.batch_execute(&include_str!("locks.sql").replace("NAMES", &names.join(","))).await?)
+    let locks = include_str!("locks.sql").replace("NAMES", &names.join(","));
+    sql.batch_execute(&locks.replace("INSISTS", "false")).await?;
+    let outcome = "SELECT current_setting('tallyrun.has_locks', true) IS NOT DISTINCT FROM 'true'";
+    let has_locks: bool = sql.query_one(outcome, &[]).await?.try_get(0)?;
+    if !has_locks && !gates::lock(sql, server, &names).await? {
+        sql.batch_execute(&locks.replace("INSISTS", "true")).await?;
+    }
+    Ok(())
 }
 
 /// In the caller's transaction, so that a crash or a failed step leaves the database as it was.

@@ -9,7 +9,11 @@ use tallyrun_client::Client;
 use tallyrun_protocol::{Digest, Height, PartyId, Timestamp};
 use tokio_postgres::error::SqlState;
 
-use crate::{Database, Error, database::Server, migration::FORMAT};
+use crate::{
+    Database, Error,
+    database::{Server, Witness},
+    migration::FORMAT,
+};
 
 /// One read-only transaction. It leaves no setting or statement in the session.
 pub struct Reading {
@@ -72,8 +76,8 @@ impl Database {
         within: Duration,
     ) -> Result<Reading, Error> {
         let (server, connection) = self.connect().await?;
-        let sql =
-            Snapshot { client: server.unless_hung(connection.into_snapshot()).await?, server };
+        let (snapshot, identity) = server.unless_hung(None, connection.into_snapshot()).await?;
+        let sql = Snapshot { client: snapshot, witness: Witness::call(&server, identity), server };
         let progress = Progress::read(&sql, client.committee().network()).await?;
         if progress.member.zip(member).is_some_and(|(kept, wanted)| kept != wanted) {
             return Err(Error::OtherPart(progress.member));
@@ -100,20 +104,29 @@ impl Reading {
 
     /// Dropping it does the same, but with a complaint in the server's log.
     pub async fn close(self) {
-        let commit = self.sql.client.batch_execute("COMMIT").err_into();
-        self.sql.server.unless_hung(commit).await.ok();
+        let Snapshot { client, server, witness } = &self.sql;
+        for session in [client].into_iter().chain(witness.session()) {
+            server
+                .unless_hung(Some(witness), session.batch_execute("COMMIT").err_into())
+                .await
+                .ok();
+        }
     }
 }
 
 struct Snapshot {
     client: tokio_postgres::Client,
     server: Server,
+    witness: Witness,
 }
 
 impl Snapshot {
     async fn rows<T: DeserializeOwned>(&self, query: &str) -> Result<Vec<T>, Error> {
         let query = format!("SELECT to_json(found)::text FROM ({query}) AS found");
-        let rows = self.server.unless_hung(self.client.query_typed(&query, &[]).err_into()).await?;
+        let rows = self
+            .server
+            .unless_hung(Some(&self.witness), self.client.query_typed(&query, &[]).err_into())
+            .await?;
         rows.into_iter()
             .map(|row| serde_json::from_str(row.get(0)).map_err(|_| Error::Edited(row.get(0))))
             .collect()

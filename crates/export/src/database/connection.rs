@@ -7,7 +7,7 @@ use std::{
 };
 
 use tokio::{task::AbortHandle, time::Instant};
-use tokio_postgres::Client;
+use tokio_postgres::{Client, SimpleQueryMessage};
 
 use crate::Error;
 
@@ -21,6 +21,22 @@ const SETTINGS: &str = "
     SELECT set_config('transaction_timeout', '0', true) WHERE current_setting('transaction_timeout', true) <> '0'";
 /// Each transaction of an exporter shares the advisory lock with this key, by which the others recognise it.
 pub(super) const BADGE: i64 = i64::from_be_bytes(*b"tallyrun");
+
+/// Tells one server's database from another's, whatever stands before them.
+pub(super) const IDENTITY: &str =
+    "concat_ws(' ', extract(epoch FROM pg_postmaster_start_time()), current_database())";
+
+/// The value that the last statement selects. It prepares nothing.
+pub(super) async fn ask(
+    client: &Client,
+    statements: &str,
+) -> Result<Option<String>, tokio_postgres::Error> {
+    let value = |message| match message {
+        SimpleQueryMessage::Row(row) => Some(row.try_get(0).ok().flatten().map(String::from)),
+        _ => None,
+    };
+    Ok(client.simple_query(statements).await?.into_iter().rev().find_map(value).flatten())
+}
 
 /// Runs nothing outside a transaction, because a pooler may lend the session to another program between two.
 ///
@@ -48,11 +64,13 @@ impl Connection {
         Ok(sql)
     }
 
-    /// All that is asked from now on is of one moment, and in one transaction.
-    pub(crate) async fn into_snapshot(self) -> Result<Client, Error> {
-        let begin = format!("BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY; {SETTINGS}");
-        self.client.batch_execute(&begin).await?;
-        Ok(self.client)
+    /// All that is asked from now on is of one moment, and in one transaction. It also gives that server's [`IDENTITY`].
+    pub(crate) async fn into_snapshot(self) -> Result<(Client, Option<String>), Error> {
+        let begin = format!(
+            "BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY; {SETTINGS}; SELECT {IDENTITY}"
+        );
+        let identity = ask(&self.client, &begin).await?;
+        Ok((self.client, identity))
     }
 }
 

@@ -7,9 +7,15 @@ use std::{net::IpAddr, time::Duration};
 
 use rand::seq::SliceRandom;
 use tokio::{net::lookup_host, time::timeout};
-use tokio_postgres::{Config, SimpleQueryMessage, config::SslMode, error::SqlState};
+use tokio_postgres::{Config, config::SslMode, error::SqlState};
 
-use super::{Connection, Database, explain, options::Options, password};
+use super::{
+    Connection, Database,
+    connection::{IDENTITY, ask},
+    explain,
+    options::Options,
+    password,
+};
 use crate::Error;
 
 const USUAL_PORT: u16 = 5432;
@@ -93,18 +99,28 @@ impl Failure {
     }
 }
 
+pub(super) struct Session {
+    pub host: Host,
+    pub connection: Connection,
+    /// Absent if a pooler has taken the login, and no server has answered yet.
+    pub identity: Option<String>,
+}
+
 impl Database {
-    /// The first address that gives a session of the wanted kind.
-    pub(super) async fn find(&self, except: Option<&Host>) -> Result<(Host, Connection), Error> {
+    /// The first address that gives a session of the wanted kind. If any kind will do and no server answers, it is the
+    /// first pooler, which may only be busy.
+    pub(super) async fn find(&self, except: Option<&Host>) -> Result<Session, Error> {
         let mut failures = Vec::new();
+        let mut pooler = None;
         'passes: for &condition in self.passes {
             failures.clear();
             for (listed, number) in self.in_order(self.hosts.iter().zip(1..)) {
                 let found = self.in_time(self.addresses(listed)).await;
                 let found = found.map_err(|failure| failures.push((number, failure)));
                 for host in found.into_iter().flatten().filter(|host| Some(host) != except) {
-                    match self.in_time(self.session(&host, condition)).await {
-                        Ok(connection) => return Ok((host, connection)),
+                    match self.session(host, condition).await {
+                        Ok(session) if session.identity.is_some() => return Ok(session),
+                        Ok(session) => pooler = pooler.or(Some(session)),
                         Err(failure) if failure.is_of_authentication() => {
                             failures.push((number, failure));
                             break 'passes;
@@ -113,6 +129,9 @@ impl Database {
                     }
                 }
             }
+        }
+        if let Some(session) = pooler {
+            return Ok(session);
         }
         let may_pass = failures.iter().any(|(_, failure)| failure.is_for_now());
         // By number, since a slip can put a password into a host's name.
@@ -150,12 +169,15 @@ impl Database {
         Ok(self.in_order(found.map(|socket| Host { address: Some(socket.ip()), ..host.clone() })))
     }
 
-    async fn session(&self, host: &Host, condition: Option<&str>) -> Result<Connection, Failure> {
-        let connection = self.log_in(host).await?;
-        let Some(condition) = condition else { return Ok(connection) };
-        let answer = connection.client.simple_query(&format!("SELECT {condition}")).await?;
-        let is_true = |it: &_| matches!(it, SimpleQueryMessage::Row(row) if matches!(row.try_get(0), Ok(Some("t"))));
-        answer.iter().any(is_true).then_some(connection).ok_or(Failure::OtherKind)
+    async fn session(&self, host: Host, condition: Option<&str>) -> Result<Session, Failure> {
+        let connection = self.in_time(self.log_in(&host)).await?;
+        let query = format!("SELECT {IDENTITY} WHERE {}", condition.unwrap_or("true"));
+        let identity =
+            match self.in_time(async { Ok(ask(&connection.client, &query).await?) }).await {
+                Err(_) if condition.is_none() => None,
+                answer => Some(answer?.ok_or(Failure::OtherKind)?),
+            };
+        Ok(Session { host, connection, identity })
     }
 
     pub(super) async fn log_in(&self, host: &Host) -> Result<Connection, Failure> {

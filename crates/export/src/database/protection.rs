@@ -3,7 +3,7 @@
 use std::{env, path::PathBuf, sync::Arc};
 
 use rustls::{
-    ClientConfig, RootCertStore, SupportedProtocolVersion,
+    ClientConfig, SupportedProtocolVersion,
     pki_types::{CertificateDer, pem::PemObject},
     version::{TLS12, TLS13},
 };
@@ -14,8 +14,10 @@ use tokio_postgres::{
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 use super::{
+    certificate::Certificate,
     hosts::Host,
     options::{Options, Setting},
+    trust::Trust,
 };
 use crate::Error;
 
@@ -77,17 +79,19 @@ impl Protection {
         }
 
         let authorities = match wish {
-            Wish::Disable => RootCertStore::empty(),
+            Wish::Disable => Vec::new(),
             // TLS comes only after the clear was refused, so without authorities there is no connection.
-            Wish::Allow => authorities(options).unwrap_or(RootCertStore::empty()),
+            Wish::Allow => authorities(options).unwrap_or_default(),
             Wish::Prefer | Wish::Require => authorities(options)?,
         };
         #[expect(deprecated, reason = "ring is not post-quantum, but needs only a C compiler")]
         let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let trust = Trust { authorities, algorithms: provider.signature_verification_algorithms };
         let mut tls = ClientConfig::builder_with_provider(provider)
             .with_protocol_versions(&versions(options)?)
             .expect("ring has both versions")
-            .with_root_certificates(authorities)
+            .dangerous()
+            .with_custom_certificate_verifier(Arc::new(trust))
             .with_no_client_auth();
         tls.enable_sni = options.choice("sslsni", &[("0", false), ("1", true)])?.unwrap_or(true);
         tls.alpn_protocols = vec![b"postgresql".into()];
@@ -130,16 +134,14 @@ fn versions(options: &Options) -> Result<Vec<&'static SupportedProtocolVersion>,
     Ok([(3, &TLS13), (2, &TLS12)].into_iter().filter_map(allowed).collect())
 }
 
-fn authorities(options: &Options) -> Result<RootCertStore, Error> {
+fn authorities(options: &Options) -> Result<Vec<CertificateDer<'static>>, Error> {
     let named = match options.get("sslrootcert") {
         Some(Setting { value, .. }) if value == "system" => None,
         Some(Setting { source, value }) => Some((*source, PathBuf::from(value))),
         None => users_file("root.crt").map(|file| ("the default of sslrootcert", file)),
     };
-    let mut authorities = RootCertStore::empty();
     let Some((source, file)) = named else {
-        authorities.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
-        return Ok(authorities);
+        return Ok(rustls_native_certs::load_native_certs().certs);
     };
     if let Some(revoked) = users_file("root.crl") {
         return Err(Error::Setting(format!(
@@ -153,10 +155,10 @@ fn authorities(options: &Options) -> Result<RootCertStore, Error> {
     let certificates = CertificateDer::pem_file_iter(&file)
         .and_then(Iterator::collect::<Result<Vec<_>, _>>)
         .map_err(|error| unusable(error.to_string()))?;
-    match authorities.add_parsable_certificates(certificates) {
-        (0, _) => Err(unusable("it holds no certificate in PEM".into())),
-        _ => Ok(authorities),
+    if certificates.iter().all(|certificate| Certificate::read(certificate).is_none()) {
+        return Err(unusable("it holds no certificate in PEM".into()));
     }
+    Ok(certificates)
 }
 
 fn users_file(name: &str) -> Option<PathBuf> {

@@ -5,12 +5,12 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::{
-    Connection, Database, NETWORK_TIMEOUT,
-    connection::{Activity, BADGE},
-    hosts::{Failure, Host},
+    Connection, Database, NETWORK_TIMEOUT, Witness,
+    connection::{Activity, BADGE, IDENTITY, ask},
+    hosts::{Failure, Host, Session},
 };
 use crate::Error;
 
@@ -28,17 +28,34 @@ const SILENT: &str = "
     WHERE wait_event_type = 'Client'
       AND EXISTS (SELECT FROM exporters WHERE pg_blocking_pids(pid) && ARRAY(TABLE exporters))";
 
+#[derive(Clone)]
 pub(crate) struct Server {
     database: Database,
     host: Host,
+    /// Of the server that answered at that host first, if any did.
+    identity: Option<String>,
+    /// For a pooler to lend a session. A pool that this exporter has filled looks like a server that hangs, so this
+    /// doubles whenever a host is left for that, and a step of any length is finished in the end.
+    patience: Duration,
     pub activity: Activity,
 }
 
 impl Database {
     pub(crate) async fn connect(&self) -> Result<(Server, Connection), Error> {
-        let (host, connection) = self.find(None).await?;
+        Ok(self.server(self.find(None).await?, self.period()))
+    }
+
+    fn server(
+        &self,
+        Session { host, connection, identity }: Session,
+        patience: Duration,
+    ) -> (Server, Connection) {
         let activity = connection.activity.clone();
-        Ok((Server { database: self.clone(), host, activity }, connection))
+        (Server { database: self.clone(), host, identity, patience, activity }, connection)
+    }
+
+    fn period(&self) -> Duration {
+        self.connect_timeout.map_or(NETWORK_TIMEOUT, |limit| limit.min(NETWORK_TIMEOUT))
     }
 }
 
@@ -55,19 +72,24 @@ impl Server {
         self.database.in_time(self.database.log_in(&self.host)).await
     }
 
-    fn period(&self) -> Duration {
-        self.database.connect_timeout.map_or(NETWORK_TIMEOUT, |limit| limit.min(NETWORK_TIMEOUT))
-    }
-
     /// For a reader, which cannot go on elsewhere. It gives `step` up if the server answers nobody.
     pub(crate) async fn unless_hung<T>(
         &self,
+        witness: Option<&Witness>,
         step: impl Future<Output = Result<T, Error>>,
     ) -> Result<T, Error> {
         let hung = async {
             loop {
-                sleep(self.period()).await;
-                if let Err(silent @ Failure::Silent(_)) = Box::pin(self.log_in()).await {
+                sleep(self.database.period()).await;
+                let sign = match witness.and_then(Witness::session) {
+                    Some(session) => {
+                        self.database
+                            .in_time(async { Ok(session.batch_execute("SELECT").await?) })
+                            .await
+                    }
+                    None => Box::pin(self.log_in()).await.map(drop),
+                };
+                if let Err(silent @ Failure::Silent(_)) = sign {
                     return Error::Unreachable(silent.to_string());
                 }
             }
@@ -78,23 +100,45 @@ impl Server {
         }
     }
 
-    /// For an exporter. It returns only if this server answers nobody, and another is ready to take its place.
-    pub(crate) async fn watch(&self) -> Error {
+    /// For an exporter. It returns only if a step is slow and another server is ready to take this one's place. That is
+    /// either the one that comes with the error, or one that this host now leads to.
+    pub(crate) async fn watch(&self) -> (Error, Option<(Self, Connection)>) {
         let mut silences = BTreeMap::new();
+        let mut known = self.identity.clone();
+        let primary = format!("SELECT {IDENTITY} WHERE NOT pg_is_in_recovery()");
         loop {
-            self.activity.next_delay(self.period()).await;
-            match self.log_in().await {
+            self.activity.next_delay(self.database.period()).await;
+            let (silent, patience) = match self.log_in().await {
                 Ok(mut connection) => {
-                    let ending = end_the_frozen(&mut connection, &mut silences);
-                    // Without a session or the right to end another's, there is nothing to do but wait.
-                    tokio::time::timeout(NETWORK_TIMEOUT, ending).await.ok();
-                }
-                Err(silent @ Failure::Silent(_)) => {
-                    if self.database.find(Some(&self.host)).await.is_ok() {
-                        return Error::Unreachable(silent.to_string());
+                    match timeout(self.patience, ask(&connection.client, &primary)).await {
+                        Ok(Ok(Some(now))) if *known.get_or_insert(now.clone()) != now => {
+                            return (
+                                Error::NotReady(
+                                    "another server has taken the place of the first".into(),
+                                ),
+                                None,
+                            );
+                        }
+                        Ok(Ok(_)) => {
+                            let ending = end_the_frozen(&mut connection, &mut silences);
+                            // Without a session or the right to end another's, there is nothing to do but wait.
+                            timeout(NETWORK_TIMEOUT, ending).await.ok();
+                            continue;
+                        }
+                        Ok(Err(_)) => continue,
+                        Err(_) => (Failure::Silent(self.patience), self.patience.saturating_mul(2)),
                     }
                 }
-                Err(_) => {}
+                Err(silent @ Failure::Silent(_)) => (silent, self.patience),
+                Err(_) => continue,
+            };
+            if let Ok(other @ Session { identity: Some(_), .. }) =
+                self.database.find(Some(&self.host)).await
+            {
+                return (
+                    Error::Unreachable(silent.to_string()),
+                    Some(self.database.server(other, patience)),
+                );
             }
         }
     }
