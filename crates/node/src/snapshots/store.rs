@@ -15,7 +15,7 @@ use std::{
     sync::Arc,
 };
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use parking_lot::Mutex;
 use rustix::io::Errno;
 use tallyrun_protocol::{Digest, Genesis, Height, ValidatorId};
@@ -467,10 +467,10 @@ impl SnapshotStore {
 /// A file that cannot be read now, or not by this release, may still be sound, so that stops the start.
 fn unless_damaged<T>(read: Result<T, SnapshotError>) -> Result<Option<T>> {
     match read {
-        Err(ref error @ SnapshotError::Io { ref error, .. }) => {
+        Err(ref error @ SnapshotError::Io { error: ref cause, .. }) => {
             anyhow::bail!(
                 "{error}; {}, or move that file aside",
-                tallyrun_store::disk_remedy(error)
+                tallyrun_store::disk_remedy(cause)
             )
         }
         Err(error @ SnapshotError::UnknownVersion { .. }) => Err(error.into()),
