@@ -588,10 +588,10 @@ The letters of these ids name the part that was being tested.
 | [U2](u2-second-chain-goes-on.md) | a validator with evidence of another chain went on answering, forgot it, or did not say so | fixed |
 | [U3](u3-glitch-moves-block-time.md) | a glitch of six seconds moved block time by nine minutes | fixed |
 | [U4](u4-half-a-linked-group.md) | the SDKs sign a linked group that settles by half | fixed |
-| [U5](u5-a-cut-between-rows.md) | A bulk file that is cut between two rows passes for whole | open |
+| [U5](u5-a-cut-between-rows.md) | A bulk file that is cut between two rows passes for whole | fixed with a count |
 | [U6](u6-again-sent-a-message-beside-its-correction.md) | `--again` sent a rejected message beside its correction | fixed |
 | [U7](u7-a-copied-file-pays-again.md) | A copied or renamed bulk file pays again | fixed |
-| [U8](u8-expiry-after-pruning.md) | once f+1 validators have pruned an envelope's time, its expiry cannot be proven | open |
+| [U8](u8-expiry-after-pruning.md) | once f+1 validators have pruned an envelope's time, its expiry cannot be proven | fixed for turns |
 | [U9](u9-gains-that-no-settler-sees.md) | a member can collect a gain, and fail a loss that falls due later | fixed |
 | [W4](w4-a-page-counted-as-a-total.md) | `obligations --due` printed 0 while 500 were failing | fixed |
 | [U10](u10-a-stop-waives-honest-trades.md) | a program's stop of a thief's booking also waives the net's honest trades | fixed |

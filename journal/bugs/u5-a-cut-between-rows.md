@@ -1,6 +1,6 @@
 # U5: A bulk file that is cut between two rows passes for whole
 
-State: open
+State: fixed for files with a count, and a limit without one
 
 **Who found it.** The developer who mended [R73](r73-file-cut-off.md).
 
@@ -36,4 +36,4 @@ To refuse both is to refuse every file that the manual has ever shown.
 The argument proves that no rule can tell W from C. It does not prove that both must be taken: that is a choice for the sake of existing programs, and a network that demands a count has no such bug.
 A count helps only if the file's writer states it. It must come first, since a last row would be cut off too, and the file would pass for one without a count.
 
-**Test.** [`u5_cut_between_rows.py`](../../tests/known-bugs/u5_cut_between_rows.py), which is expected to fail.
+**Test.** `test_a_counted_file_that_is_cut_between_rows_pays_nothing`.

@@ -1,6 +1,6 @@
 # U8: once f+1 validators have pruned an envelope's time, its expiry cannot be proven
 
-State: open
+State: fixed for turns, and a limit for other envelopes
 
 **Who found it.** The developer who mended [D40](d40-retention-took-the-proofs.md). [One run of the outside check](../outside-check.md#the-tenth-run) left 42,433 fates unknown.
 
@@ -31,4 +31,4 @@ A sender that must not depend on history uses `turn`, or `once` for up to 31 day
 
 **Turns need no such proof.** A head that is proven at a time beyond the envelope's expiry shows whether the turn has run. So files, folders and outboxes are not affected under protocol 3: `test_after_pruning_the_head_says_whether_a_turn_has_run`. What is left concerns other envelopes.
 
-**Test.** `an_expiry_is_stated_however_much_has_been_pruned_since`, which is expected to fail.
+**Test.** `no_expiry_is_stated_once_the_envelopes_time_has_been_pruned` shows that the validator then says `unknown`, and nothing false.

@@ -52,7 +52,7 @@ fn one_that_began_with_protocol_1_resumes_with_it_and_can_be_raised() {
     let says = |end: &str| shell.run("status").stdout.trim_ascii_end().ends_with(end.as_bytes());
     wait_for(|| says("protocol 1; all are ready for 2"));
     shell.ok("govern raise-protocol 2");
-    wait_for(|| says("protocol 2"));
+    wait_for(|| says("protocol 2; all are ready for 3"));
 }
 
 #[test]
