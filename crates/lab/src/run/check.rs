@@ -20,6 +20,7 @@ use tallyrun_rulebook::{Census, Rulebook};
 
 use self::first_commits::FirstCommits;
 use super::{
+    clearing,
     record::{Closing, Custody, End, Read, Record, Sent, Source},
     violation::{Promise, Promise::*, Violation, Violations},
 };
@@ -300,10 +301,19 @@ impl Checker {
         let is_clearing = |entry: &Entry| {
             matches!(entry.transaction, Transaction::Book(_) | Transaction::Settle(_))
         };
-        let is_venues = content.entries.iter().all(is_clearing)
-            && signers().eq([&VENUE])
-            && envelope.is_well_signed();
-        let is_harmless = is_expected || is_venues || result.outcomes.iter().all(does_nothing);
+        // So does that of the house for its own lines and prices, which move nothing.
+        let house = clearing::house();
+        let sets_terms = |entry: &Entry| match &entry.transaction {
+            Transaction::Line(terms) => terms.member == house,
+            Transaction::RequireLines(rule) => rule.member == house,
+            Transaction::Prices(update) => update.member == house,
+            _ => false,
+        };
+        let is_venues = content.entries.iter().all(is_clearing) && signers().eq([&VENUE]);
+        let is_houses = content.entries.iter().all(sets_terms) && signers().eq([&house]);
+        let is_harmless = is_expected
+            || (is_venues || is_houses) && envelope.is_well_signed()
+            || result.outcomes.iter().all(does_nothing);
         let found = Found { place, leaf: result.leaf(), is_harmless, is_about_validators };
         match self.awaited.remove(&envelope.id()) {
             Some(sent) => self.compare(&sent, &found),

@@ -27,6 +27,10 @@ const PATIENCE: Duration = Duration::from_secs(60);
 /// After their date.
 const SETTLED_WITHIN: Duration = Duration::from_secs(120);
 
+pub(super) fn house() -> PartyId {
+    development::member_of(HOUSE)
+}
+
 /// A scenario's `load.clearing`.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -51,7 +55,7 @@ impl Clearing {
         self.book(&run, &client, due_us).await?;
         let keys = vec![Arc::new(development::party_key(VENUE)) as Arc<dyn Signer>];
         let envelopes = Settler::DEFAULT_ENVELOPES;
-        let trusted = vec![development::member_of(HOUSE)];
+        let trusted = vec![house()];
         let settler =
             Settler { client: client.clone(), keys, trusted, envelopes, timeout: PATIENCE };
         let none_is_left = async || {
@@ -86,7 +90,7 @@ impl Clearing {
 
     /// Each member's credit is just what the purchases of the busiest take.
     async fn give_lines(self, client: &Client) -> Result<()> {
-        let member = development::member_of(HOUSE);
+        let member = house();
         let credit = Some((self.nets.div_ceil(SECURITIES * MEMBERS) * SECURITIES * MARGIN).into());
         let others = (0..MEMBERS).map(PartyId).filter(|&other| other != member);
         let line =

@@ -4,8 +4,8 @@ use std::sync::LazyLock;
 
 use tallyrun_protocol::{
     Aggregate, AssetId, Booking, Checkpoint, CheckpointProof, Decision, End as InstructionEnd,
-    Ending, Entry, Instruction, Reconfiguration, Side, StateCertificate, Timestamp, ValidatorId,
-    bls,
+    Ending, Entry, Instruction, LineRule, Reconfiguration, Side, StateCertificate, Timestamp,
+    ValidatorId, bls,
     development::{self, opening_account},
 };
 
@@ -288,6 +288,27 @@ fn p7_a_booking_that_the_venue_has_not_signed() {
     *forged.last_mut().unwrap() ^= 1;
     assert_eq!(broken_by(signed_by(VENUE)), []);
     assert_eq!(broken_by(signed_by(ISSUER)), [P7]);
+    assert_eq!(broken_by(Envelope::parse(forged.into()).unwrap()), [P7]);
+}
+
+#[test]
+fn the_houses_own_terms_need_no_record_and_nothing_else_of_its_key_passes_for_them() {
+    let house = clearing::house();
+    let rule = |member| Transaction::RequireLines(LineRule { member, on: true });
+    let signed = |transaction| {
+        let (entries, key) = (vec![Entry::new(transaction)], development::party_key(house));
+        Envelope::sign(GENESIS.network(), Timestamp(0), 0, entries, &[&key]).unwrap()
+    };
+    let broken_by = |envelope| {
+        let mut history = History::honest();
+        history.commit(envelope, Outcome::Settled);
+        history.broken(Depth::Follow)
+    };
+    let mut forged = signed(rule(house)).bytes().to_vec();
+    *forged.last_mut().unwrap() ^= 1;
+    assert_eq!(broken_by(signed(rule(house))), []);
+    assert_eq!(broken_by(signed(rule(PartyId(1)))), [P7]);
+    assert_eq!(broken_by(signed(Transaction::Freeze { account: AccountId(0) })), [P7]);
     assert_eq!(broken_by(Envelope::parse(forged.into()).unwrap()), [P7]);
 }
 
