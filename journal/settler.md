@@ -26,7 +26,7 @@ For two releases the settler guessed what each net was worth, and members got ro
 
 | Question | Chosen | What lost, by reasoning |
 |---|---|---|
-| Whose word is a line? | That it exists takes f+1 validators, since it lets the settler plan freely. Its cover is one validator's word, and prices are proven | Agreement on the cover: it changes with every block while a venue books. One fixed validator: a liar could list no room for ever, so after a pass that settles nothing the next of f+1 is asked |
+| Whose word is a line? | That it exists takes f+1 validators, since it lets the settler plan freely. Its cover is one validator's word, and prices are proven | Agreement on the cover: it changes with every block while a venue books. One fixed validator: a liar could list no room for ever, so f+1 take turns. Changing only after a pass that settled nothing: a tester kept every pass busy with tiny nets, and a covered gain waited 40 s |
 | The cover within a pass | It follows the certified events of what settles. A trade that is booked meanwhile costs a refusal at worst | Reading the lines for each round: a round can be one envelope |
 | Who is the house? | The operator says so with `--trust` | Trusting whoever gives lines: any member can give one to its victim |
 | The worth of a part | Its share, and the bid of one unit of cash for the rounding | The exact worth: it does not grow with the part, so a cut could leave a room short that no other cut mends |

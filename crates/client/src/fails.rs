@@ -31,6 +31,8 @@ pub enum FailReason {
     ClosedOut,
     /// It is a gain of the member's for which the line that the member has been given has no room.
     LacksCover,
+    /// It is a gain of the other's, and the prices of the line that this member gives are not current.
+    PricesExpired,
 }
 
 pub struct Fail {
@@ -117,7 +119,10 @@ impl Terms {
             let room = prices.room(line, now);
             let taken = room.units_for(prices.worth(owed, owed.remaining()));
             if line.credit.is_some() && taken > room.units {
-                reasons.push((debtor, FailReason::LacksCover));
+                reasons.push(match prices.terms.is_current(now) {
+                    true => (debtor, FailReason::LacksCover),
+                    false => (creditor, FailReason::PricesExpired),
+                });
             }
         }
         reasons

@@ -249,13 +249,11 @@ impl<'a> Shift<'a> {
             return Ok(());
         }
         let Settler { client, timeout, .. } = self.settler;
-        // A liar could list no room for ever, so after a pass that has settled nothing the next of f+1 is asked.
-        if !self.has_settled {
-            if self.readers.len() <= client.committee().max_faulty() {
-                self.readers.push(client.elsewhere(self.readers.len()));
-            }
-            self.readers.rotate_right(1);
+        // A liar could list no room for ever, so f+1 validators take turns.
+        if self.readers.len() <= client.committee().max_faulty() {
+            self.readers.push(client.elsewhere(self.readers.len()));
         }
+        self.readers.rotate_right(1);
         let prices = stream::iter(creditors).map(|member| client.prices(member, *timeout));
         let prices = prices.buffer_unordered(16).map_ok(|certified| certified.prices);
         let (listed, prices) =

@@ -37,10 +37,23 @@ pub(super) async fn found(client: &Client) -> Result<Option<AccountId>> {
         let name = NAME.parse().expect("it is a valid name");
         let decision = Decision::AdmitParty { name, role: Role::Member, key: proven }.into();
         send(client, [Transaction::Propose { decision }], &development::governor_key()).await?;
-    } else if client.prices(HOUSE, PATIENCE).await?.prices.terms.number > 0 {
+    }
+    let terms = client.prices(HOUSE, PATIENCE).await?.prices.terms;
+    if terms.requires_lines {
         return Ok(None);
     }
 
+    let good_until = client.now() + 365 * Timestamp::DAY_MS;
+    for (quotes, number) in quotes().chunks(PriceUpdate::MAX_ASSETS).zip(terms.number + 1..) {
+        let update = PriceUpdate {
+            member: HOUSE,
+            number,
+            good_until,
+            quotes: quotes.into(),
+            remove: Vec::new(),
+        };
+        send(client, [Transaction::Prices(update.into())], &key).await?;
+    }
     let line = |other| LineTerms { member: HOUSE, other, credit: Some(0), existing: false };
     let lines = (0..MEMBERS).map(|other| Transaction::Line(line(PartyId(other)).into()));
     send(client, lines, &key).await?;
@@ -56,7 +69,6 @@ pub(super) async fn found(client: &Client) -> Result<Option<AccountId>> {
         Transaction::RequireLines(LineRule { member: HOUSE, on: true }),
         Transaction::GrantMandate { member: HOUSE, venue: VENUE, limits: Box::default() },
         Transaction::Appoint(appointment),
-        Transaction::Prices(first_prices(client.now()).into()),
     ];
     let created = send(client, opening, &key).await?;
     let account = AccountId(*created.first().context("the house has got no account")?);
@@ -67,8 +79,8 @@ pub(super) async fn found(client: &Client) -> Result<Option<AccountId>> {
     Ok(Some(account))
 }
 
-/// Each security counts for 47.50 to 52.50, for a year.
-fn first_prices(now: Timestamp) -> PriceUpdate {
+/// Each security counts for 47.50 to 52.50.
+fn quotes() -> Vec<Quote> {
     let cent = Scale::USUAL.cash_price();
     let cash = Quote { asset: AssetId::CASH, bid: cent, ask: cent, pledge_limit: u64::MAX };
     let share = |id| Quote {
@@ -77,13 +89,7 @@ fn first_prices(now: Timestamp) -> PriceUpdate {
         ask: 5_250 * cent,
         pledge_limit: 1_000,
     };
-    PriceUpdate {
-        member: HOUSE,
-        number: 1,
-        good_until: now + 365 * Timestamp::DAY_MS,
-        quotes: [cash].into_iter().chain((1..=SECURITIES).map(share)).collect(),
-        remove: Vec::new(),
-    }
+    [cash].into_iter().chain((1..=SECURITIES).map(share)).collect()
 }
 
 /// Returns the ids that they have created.

@@ -26,6 +26,9 @@ impl Reason {
             FailReason::LacksCash => ["lack cash", "lacks cash"],
             FailReason::ClosedOut => ["are closed out", "is closed out"],
             FailReason::LacksCover => ["lack cover", "lacks cover"],
+            FailReason::PricesExpired => {
+                ["have let our prices expire", "has let its prices expire"]
+            }
         };
         let text = match own {
             Some(own) if own == member => format!("we {ours}"),

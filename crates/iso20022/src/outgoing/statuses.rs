@@ -152,7 +152,7 @@ fn reasons_of_a_fail(trade: &Trade, owed: &Owed) -> Vec<String> {
             (FailReason::Frozen | FailReason::Suspended | FailReason::ClosedOut, _) => "BLOC",
             (FailReason::Withheld, true) => "PREA",
             (FailReason::Withheld, false) => "PRCY",
-            (FailReason::Stopped | FailReason::LacksCover, _) => "OTHR",
+            (FailReason::Stopped | FailReason::LacksCover | FailReason::PricesExpired, _) => "OTHR",
         };
         codes.push(code.to_owned());
     }

@@ -98,18 +98,25 @@ impl Clearing {
         let lines = Vec::from_iter(others.map(line));
         let quote = |asset, bid, ask| Quote { asset: AssetId(asset), bid, ask, pledge_limit: 0 };
         let shares = (1..=SECURITIES).map(|asset| quote(asset, PRICE - MARGIN, PRICE + MARGIN));
-        let prices = PriceUpdate {
-            member,
-            number: 1,
-            good_until: client.now() + Timestamp::DAY_MS,
-            quotes: [quote(0, 1, 1)].into_iter().chain(shares).collect(),
-            remove: Vec::new(),
+        let quotes = Vec::from_iter([quote(0, 1, 1)].into_iter().chain(shares));
+        let (good_until, key) = (client.now() + Timestamp::DAY_MS, development::party_key(member));
+        let posting = async {
+            for (quotes, number) in quotes.chunks(PriceUpdate::MAX_ASSETS).zip(1..) {
+                let update = PriceUpdate {
+                    member,
+                    number,
+                    good_until,
+                    quotes: quotes.into(),
+                    remove: Vec::new(),
+                };
+                send(client, [Transaction::Prices(update.into())].into_iter(), &key).await?;
+            }
+            Ok(())
         };
-        let rule = LineRule { member, on: true };
-        let terms = [Transaction::Prices(prices.into()), Transaction::RequireLines(rule)];
-        let key = development::party_key(member);
-        let parts = lines.chunks(LINES_PER_ENVELOPE).chain([&terms[..]]);
-        try_join_all(parts.map(|part| send(client, part.iter().cloned(), &key))).await.map(drop)
+        let rule = [Transaction::RequireLines(LineRule { member, on: true })];
+        let parts = lines.chunks(LINES_PER_ENVELOPE).chain([&rule[..]]);
+        let giving = try_join_all(parts.map(|part| send(client, part.iter().cloned(), &key)));
+        tokio::try_join!(posting, giving).map(drop)
     }
 
     /// Through all validators in turn.

@@ -301,6 +301,7 @@ fn the_houses_own_terms_need_no_record_and_nothing_else_of_its_key_passes_for_th
     };
     let broken_by = |envelope| {
         let mut history = History::honest();
+        history.members.push(house);
         history.commit(envelope, Outcome::Settled);
         history.broken(Depth::Follow)
     };
