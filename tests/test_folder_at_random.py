@@ -422,6 +422,25 @@ def test_a_folder_that_is_worked_at_random_signs_only_what_is_meant(desk):  # no
     assert sorted(counts) == [1, 2, 3, 4, 5, 6, 7]
 
 
+@pytest.mark.parametrize("first_protocol", [2])
+def test_without_turns_no_lost_or_old_journal_changes_a_live_side(desk):  # noqa: F811
+    def play(nth):
+        day = Day(offices(desk, 2 * nth + 1, 2 * nth + 2), FIRST_SEED + 12 + nth, nth, False)
+        journal, copies, stops = day.inbox / ".journal", [b""], 0
+        for _ in range(STEPS):
+            day.step(None)
+            copies.append(journal.read_bytes())
+            before = day.live_terms()
+            journal.write_bytes(day.chance.choice(copies))
+            stops += "stopped: " in desk.run(f"submit {day.inbox}", [0, 3, 6])
+            day.require(9, day.live_terms() == before)
+            journal.write_bytes(copies[-1])
+        return stops
+
+    with ThreadPoolExecutor(2) as threads:
+        assert all(threads.map(play, range(2)))
+
+
 def test_plain_again_sends_older_retries_whose_common_ids_differ(desk):  # noqa: F811
     """Few seeds come to this case of property 7."""
     day = Day(offices(desk, 1, 2), FIRST_SEED, 0)

@@ -41,7 +41,7 @@ def test_an_instruction_on_hold_cannot_settle_from_the_moment_that_it_matches(fo
     assert folder.desk.outcome(f"settle {owed.id.hex()}") == "withheld"
     assert (seller.news(), buyer.news()) == (["A: mtchd, pdg PREA"], ["P: mtchd, pdg PRCY"])
 
-    assert seller.send("--again")["early"] == "settled"
+    assert seller.send("--again")["early"] == "done"
     assert (seller.news(), buyer.news()) == (
         ["modify A: cmpltd", "A: mtchd, pdg"],
         ["P: mtchd, pdg"],
@@ -56,12 +56,12 @@ def test_a_matched_trade_is_held_and_released_and_no_old_request_comes_back(fold
     seller.hold("A", "1")
     seller.hold("A", "also")
     seller.hold("A", "at-once", False)
-    results = {"A": "matched", "1": "settled", "also": "settled", "at-once": "refused"}
+    results = {"A": "matched", "1": "done", "also": "done", "at-once": "refused"}
     assert seller.send(status=3) == results
     assert seller.news()[-1] == "A: mtchd, pdg FUTU PREA"
     assert seller.send("--again", 3) == results
     seller.hold("A", "2", False)
-    assert seller.send(status=3) == {**results, "2": "settled"}
+    assert seller.send(status=3) == {**results, "2": "done"}
     folder.forget()
     folder.recover()
     seller.send("--again", 3)

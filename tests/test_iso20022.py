@@ -3,6 +3,7 @@
 import calendar
 import collections
 import contextlib
+import csv
 import random
 import shutil
 import subprocess
@@ -18,6 +19,7 @@ from desk import BANK, ISSUER, VENUE, Desk, in_seconds, open_desk
 from devnet import PATIENCE, eventually
 from hsm import Token
 from iso import APPLE, BAYER, NEXT_WEEK, SHELL, Office
+from overtaking import overtaken
 from tallyrun._hashing import digest
 
 LEIS = "FOR8UP27PHTHYVLBNG30", "W22LROWP2IHZNBB6K528"
@@ -419,9 +421,10 @@ def test_a_sender_and_a_writer_that_are_killed_at_random_do_everything_once(desk
 def test_many_envelopes_in_doubt_are_each_replaced_in_its_place_once_it_has_expired(hasty_network):
     with t.BlockingClient(t.Client(hasty_network.genesis, hasty_network.urls)) as client:
         desk = Desk(hasty_network, client)
-        desk.run(f"upkeep create-asset {APPLE} --issuer {ISSUER}")
         desk.run("keys new stranger.key")
         seller, buyer = Office(desk, 1, 101), Office(desk, 2, 102)
+        (desk.network.folder / "names.csv").write_text(f"kind,name,ledger\nsecurity,{APPLE},S1\n")
+        seller.names = "--names names.csv"
         # Some fail, so that a result in the wrong row would show.
         chance = random.Random(7)
         meant = {f"S{it}": chance.choice(["pending", "too_far_ahead"]) for it in range(8_000)}
@@ -434,11 +437,21 @@ def test_many_envelopes_in_doubt_are_each_replaced_in_its_place_once_it_has_expi
         (aside / "S0.xml").rename(seller.inbox / "S0.xml")
         desk.run(seller.sending, [0, 3])
         shutil.copytree(aside, seller.inbox, dirs_exist_ok=True)
-        results = seller.send("--key stranger.key", status=6)
-        assert "unknown" in results.values() and "pending" not in list(results.values())[1:]
+        journal = seller.inbox / ".journal"
+        before = journal.read_bytes().count(b'{"noted"')
+
+        def once_four_are_signed() -> int:
+            eventually(lambda: journal.read_bytes().count(b'{"noted"') >= before + 4)
+            return 0
+
+        with overtaken(desk, "/v1/envelopes", once_four_are_signed) as network:
+            seller.send(f"--key stranger.key {network}", status=6)
+        with open(f"{seller.inbox}.results.csv") as file:
+            rows = [row for row in csv.DictReader(file) if row["file"] != "S0.xml"]
+        assert {row["result"] for row in rows} <= {"unknown", "unsent"}
+        assert len({row["envelope"] for row in rows if row["result"] == "unknown"}) >= 4
         horizon = in_seconds(8)
         eventually(lambda: client.account(0).proof.checkpoint.time > horizon)
-        journal = seller.inbox / ".journal"
         for _ in range(4):
             kill_at_random(desk, seller.sending, chance, lambda: journal.stat().st_size, status=3)
         assert seller.send(status=3) == meant
