@@ -11,7 +11,7 @@ A gateway had to write its own outbox, and one that was restarted on empty books
 |---|---|---|
 | What becomes of a turn in doubt at the next run? | Its envelope is sent again while it lives. After that the head decides, and the caller decides anew | Signing it again for ever is simpler. But a message that was taken out of a folder, or a waiver that would now lift a stop, would go out days later |
 | What if that turn runs after all, through a copy of the journal? | The journal keeps such turns until the head has passed them, and the run starts over | Forgetting them would call a whole journal behind |
-| How old may the head be? | A journal that has signed anything reads it at the present height, which takes a quorum | We first took any proven head. A tester saw that a lagging validator could then make an old journal seem whole, so that paid rows were reported as failed |
+| How old may the head be? | It is read at the present height, which takes a quorum | We first took any proven head. A tester saw that a lagging validator could then make an old journal seem whole, so that paid rows were reported as failed. Sparing a new journal that read was wrong too: it may be a lost one, whose run then stalls and calls paid rows unsent |
 | What do results say without a proven head? | `unknown`, for rows that the journal has as unsent or failed | Those words tell a user to put the rows into a new file |
 | Who cuts the envelopes? | The engine, just before it signs. A note gives each group's length, so a recovered turn falls into the same groups | Callers would each need the limits, and a later window could not hold entries unsigned |
 | How does an outbox know what was sent? | Each group's note is its key | A position needs no memory, but after one failed call it would skip a piece of business. Keys take about 50 bytes each |

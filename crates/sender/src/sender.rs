@@ -139,11 +139,8 @@ impl<'a> Sender<'a> {
     }
 
     async fn await_turns<B: Book>(&self, journal: &mut Journal<B>) -> Result<(), Stop> {
-        // An old head could make an old journal seem whole. An empty one finds out with its first turn.
-        let floor = match journal.sent.has_signed() {
-            true => self.client.present_height(self.timeout).await?,
-            false => Height(0),
-        };
+        // An old head could make an old journal seem whole, and a lost one too.
+        let floor = self.client.present_height(self.timeout).await?;
         self.void_the_expired(journal, floor).await?;
         if journal.sent.in_doubt().next().is_none() {
             return Ok(());
