@@ -137,11 +137,14 @@ def test_obligations_shows_the_credit_that_no_line_secures(desk):
     assert left == {"creditor": 40, "debtor": 41, "asset": 0, "amount": "3000"}
 
 
-def test_a_fail_says_that_it_lacks_cover(desk):
+def test_a_fail_says_whether_it_lacks_cover_or_current_prices(desk):
     desk.send(bare(145, 146, 700_00, in_seconds(5)), VENUE)
     desk.run(posting(desk, 45, CLEAN))
     desk.run("line --member 45 --to 46 --credit -100.00")
     eventually(lambda: "we lack cover" in desk.run("obligations 46 --due"))
+    desk.send([t.PostPrices(45, 2, 0, ())], 45)
+    listed = desk.run(f"obligations 46 --due --min-height {desk.client.min_height}")
+    assert "counterparty has let its prices expire" in listed and "lack cover" not in listed
 
 
 def test_a_close_out_needs_the_governors_and_can_be_run_again(desk):

@@ -4,6 +4,8 @@ It is the devnet's, which gives each member a line without credit, and counts ea
 to 52.50. Every member here has pledged just enough for its trades to get in.
 """
 
+from dataclasses import replace
+
 import pytest
 
 import tallyrun as t
@@ -185,6 +187,24 @@ def test_one_validators_false_lines_neither_free_a_gain_nor_hold_one_up(desk, li
         eventually(lambda: told and cash_of(desk, honest))
         settle_a_trade(desk)
     assert cash_of(desk, gains) == 0
+
+
+@pytest.mark.parametrize("liar", [0, 1])
+def test_a_liar_that_hides_the_cover_holds_up_no_gain_while_every_pass_is_busy(desk, liar):
+    [gains], date = desk.empty_accounts(MEMBER), in_seconds(8)
+    book_on_pledges_and_release_all_that_it_can(desk, bare(ACCOUNT, gains, 1_000_00, date))
+    stream = [t.Book(0, 100, 1, 1, t.CASH, 1, date + 20 * nth) for nth in range(4_000)]
+    desk.send(stream, VENUE)
+    page = tuple[t.Line, ...]
+
+    def hide_the_cover(path, body):
+        if not path.startswith("/v1/lines?"):
+            return body
+        return encode(tuple(replace(line, cover=0) for line in decode_as(page, body)), page)
+
+    eventually(lambda: desk.owed(MEMBER, due=True))
+    with relay_before(desk, liar, hide_the_cover), settler(desk):
+        eventually(lambda: cash_of(desk, gains))
 
 
 def test_the_settler_sends_nothing_that_is_withheld_or_closed_out(desk):
