@@ -174,13 +174,19 @@ def change_read(record, is_id, change):
     record[at] = record[at] | dict(record=change(record[at]["record"]))
 
 
+def rename_ids(record):
+    """Each envelope gets ids of its own."""
+    def renamed(e): return [[*row[:2], e["id"], row[3]] if row[0] == ONCE + LINKED else row for row in e["rows"]]
+    record[:] = [event | dict(rows=renamed(event)) if event["k"] == "envelope" else event for event in record]
+
+
 def forget_previous_turns(record):
     record[:] = [event | dict(blocks=[block | dict(created={}) for block in event["blocks"]]) if "blocks" in event and event["k"] == "answer" else event for event in record]
 
 
 PLANTS = [
     ("P12 an id ran twice", lambda record: change_outcomes(record, "repeated", lambda codes: codes.replace(CODE["repeated"], CODE["settled"]))),
-    ("P12 an id that was free", lambda record: change_outcomes(record, "too_far_ahead", lambda codes: codes.replace(CODE["too_far_ahead"], CODE["id_in_use"]))),
+    ("P12 an id that was free", rename_ids),
     ("P12 an entry ran", lambda record: change_outcomes(record, "id_in_use", lambda codes: CODE["settled"].join(codes.rsplit(CODE["id_in_use"], 1)))),
     ("P2 outcomes", lambda record: change_outcomes(record, "no_consent", lambda codes: codes.replace(CODE["no_consent"], CODE["settled"]))),
     ("P2 a turn names", forget_previous_turns),
