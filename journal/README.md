@@ -41,6 +41,7 @@ does not have was measured on one of those.
 | [Epochs](epochs.md) | To change the validators, a fresh core goes on from a closing block as if that were a genesis. |
 | [Disks in doubt](disks-in-doubt.md) | A date and a file's time of birth tell a backup from a restart, at the price of an operator's word after a long outage of nearly all. |
 | [Testing the fixes of 0.4.1](testing-the-fixes-of-0.4.1.md) | What each tester found, what the fixes cost, and the leads that are left. |
+| [Attacking turns](attacking-turns.md) | What a thief, a rival copy and a liar could and could not do to turns, ids and the tools that send them. |
 | [Young images and retired keys](young-images-and-retired-keys.md) | No rule can tell them from the originals, so both stay limits. |
 | [Retired keys](retired-keys.md) | An epoch that has ended is proven by hashes alone, along a skip list of checkpoints. |
 | [What a reader remembers](readers-memory.md) | One type holds the ends of epochs and the highest height, and only a trusted checkpoint overrules it. |

@@ -117,12 +117,12 @@ def judge(blocks, sent, flag, seen):
             outcomes = [OUTCOMES[ord(code) - 48] for code in codes]
             if rows[0][0] == TURN and outcomes[0] != "settled":
                 if len(set(outcomes)) > 1:
-                    flag("P12 an entry ran although its guard failed", {}, id=id, h=block["h"])
+                    flag("P13 an entry ran although its guard failed", {}, id=id, h=block["h"])
                 continue
             if rows[0][0] == TURN and rows[0][4]:
                 name, first, end = rows[0][4].split()
                 if int(first) != reached[name]:
-                    flag("P12 a row of a series ran twice, or was skipped", {}, id=id, h=block["h"], first=first, expected=reached[name])
+                    flag("P13 a row of a series ran twice, or was skipped", {}, id=id, h=block["h"], first=first, expected=reached[name])
                 reached[name] = int(end)
                 seen["rows of series"] += len(rows) - 1
                 seen["turns that ran when signed again"] += first_envelopes[rows[0][-1]] != id
@@ -140,13 +140,13 @@ def judge_id(once, outcomes, used, block, flag, seen):
     about = dict(h=block["h"], party=party, id=id)
     if outcomes[0] in ("settled", "linked_failure"):
         if is_in_use or block["time"] > until:
-            flag("P12 an id ran twice, or after its date", {}, **about)
+            flag("P13 an id ran twice, or after its date", {}, **about)
         seen["ids used again after their dates"] += earlier_outcome is not None
         used[party, id] = until, outcomes[0]
     elif len(set(outcomes)) > 1:
-        flag("P12 an entry ran although its guard failed", {}, **about)
+        flag("P13 an entry ran although its guard failed", {}, **about)
     elif outcomes[0] in ("repeated", "id_in_use") and not is_in_use:
-        flag("P12 an id that was free was called used", {}, **about)
+        flag("P13 an id that was free was called used", {}, **about)
     seen["repeats of a failure"] += outcomes[0] == "repeated" and earlier_outcome == "linked_failure"
 
 
@@ -156,7 +156,7 @@ def judge_fall_of_f(row, before, after, outcome, flag, seen):
     is_allowed = tolerated(after) >= min(least_f, tolerated(before))
     seen["falls of f that were accepted"] += outcome == "settled" and tolerated(after) < tolerated(before)
     if outcome == ("lowers_f" if is_allowed else "settled"):
-        flag("P12 f fell unasked, or a fall that was accepted was refused", {}, before=before, after=after, least_f=least_f, outcome=outcome)
+        flag("P13 f fell unasked, or a fall that was accepted was refused", {}, before=before, after=after, least_f=least_f, outcome=outcome)
 
 
 def change_outcomes(record, old, new):
@@ -185,9 +185,9 @@ def forget_previous_turns(record):
 
 
 PLANTS = [
-    ("P12 an id ran twice", lambda record: change_outcomes(record, "repeated", lambda codes: codes.replace(CODE["repeated"], CODE["settled"]))),
-    ("P12 an id that was free", rename_ids),
-    ("P12 an entry ran", lambda record: change_outcomes(record, "id_in_use", lambda codes: CODE["settled"].join(codes.rsplit(CODE["id_in_use"], 1)))),
+    ("P13 an id ran twice", lambda record: change_outcomes(record, "repeated", lambda codes: codes.replace(CODE["repeated"], CODE["settled"]))),
+    ("P13 an id that was free", rename_ids),
+    ("P13 an entry ran", lambda record: change_outcomes(record, "id_in_use", lambda codes: CODE["settled"].join(codes.rsplit(CODE["id_in_use"], 1)))),
     ("P2 outcomes", lambda record: change_outcomes(record, "no_consent", lambda codes: codes.replace(CODE["no_consent"], CODE["settled"]))),
     ("P2 a turn names", forget_previous_turns),
     ("P3 a read of a guard", lambda record: change_read(record, False, lambda series: None)),
