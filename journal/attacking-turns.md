@@ -9,7 +9,7 @@ A tester who wrote none of it attacked `turn`, `once`, `withhold`, consent and `
 |---|---|---|---|
 | Issuer | `issue` put an asset into an account that needs consent | Reading | It gets `no_consent` |
 | Liar | A true head of up to a minute ago made an old journal seem whole, so paid rows were reported as failed | Reading, and later a build with the fix taken out | The head is read at the present height |
-| Liar | The same for a lost journal whose turns then got no result: 12,000 paid rows were reported as `unsent` | Real processes | Reported, and being fixed |
+| Liar | The same for a lost journal whose turns then got no result: 12,000 paid rows were reported as `unsent` | Real processes | Likewise. `tests/test_sending_beside_a_liar.py` fails without it |
 | Liar | One validator's `pruned`, beside slow honest ones, lost a result for good | Reading | `recover` asks validators again |
 | Liar | One validator said whose key a folder had, and so could point it to an empty series | Reading | f+1 must agree |
 | Rival | A copy with its own `--out` wrote old rejections for trades that had since been mended and accepted | Reading | Those are left out |
@@ -26,6 +26,7 @@ They have two causes. A proof shows that a head was true, and the tools took it 
 - **Proofs of absence.** An empty leaf proves only an empty tree, a line must cover the key, and the client checks that the key is its own. This was read, and the outside check verifies such proofs with its own code.
 - **Order within a block.** The outside check's model agreed with every outcome, head and used id, while quotas and suspensions changed, epochs ended, and validators lost power and disks. Its author had read the Rust for these attacks before the documents had landed, so it is a less independent witness than the older models.
 - **Reordering.** A liar that orders a window's turns late and backwards costs time and work, and nothing else.
+- **Outboxes.** Three copies sent the same 1,500 keys at once beside the liar, while they were cancelled and lost their folders. Each key was paid once, and all had the same receipts.
 - **Cuts and dates.** A counted file that stops inside its last amount pays nothing. `--once` takes no date from the clock.
 - **Protocol 2.** The outside check of 0.4.1, with that release's model, was clean on `suspensions --clearing --churn` and `epochs -n 5`. Half the validators ran 0.4.1, and each changed its release at every third start.
 

@@ -38,8 +38,9 @@ def ask(url: str, body: bytes = b"") -> tuple[int, bytes]:
 class Liar:
     """It stands before an honest validator, so all that it shows was true once."""
 
-    def __init__(self, url: str, seed: object) -> None:
+    def __init__(self, url: str, seed: object, orders_late: bool = True) -> None:
         self.url = url
+        self.orders_late = orders_late
         self.chance = random.Random(f"liar {seed}")
         self.states = collections.defaultdict(list)
         """By page: when it was read, a height that it had reached, and the answer."""
@@ -76,7 +77,7 @@ class Liar:
     def release(self, has_ended: threading.Event) -> None:
         """What it has refused goes into its lane all the same, late and the last first."""
         while not has_ended.wait(self.chance.choice([0.005, 0.05, 1])):
-            while self.held:
+            while self.orders_late and self.held:
                 page, body = self.held.pop()
                 ask(f"{self.url}{page}?timeout_ms=0", body)
                 self.releases += 1
