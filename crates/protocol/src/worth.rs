@@ -19,7 +19,10 @@ impl Worth {
 
     #[inline]
     pub fn of(amount: u128, price: u64) -> Self {
-        Self(I256::from(amount).wrapping_mul(I256::from(price)))
+        // Two multiplications, where that of two whole numbers takes ten.
+        let low = u128::from(amount as u64) * u128::from(price);
+        let high = (amount >> 64) * u128::from(price) + (low >> 64);
+        Self(I256::from_words((high >> 64) as i128, (high << 64 | u128::from(low as u64)) as i128))
     }
 
     #[inline]
@@ -207,6 +210,15 @@ mod tests {
             assert_eq!(room.units_for(-cover), 0);
         }
         assert_eq!(Room::new(Worth::from(-5)).units, 0);
+    }
+
+    #[test]
+    fn a_product_has_all_its_bits() {
+        for amount in [0, 7, u64::MAX.into(), 1 << 64, u128::MAX / 3, u128::MAX] {
+            for price in [0, 1, 1 << 63, u64::MAX] {
+                assert_eq!(Worth::of(amount, price).0, I256::from(amount) * I256::from(price));
+            }
+        }
     }
 
     #[test]
