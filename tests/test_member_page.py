@@ -128,3 +128,38 @@ def test_a_member_adds_its_accounts_and_needs_a_pass_where_reads_are_closed(desk
     expect(page.locator("#diagnosis strong")).to_have_text("There is no member nobody")
     desk.network.kill(3)
     expect(page.locator("#diagnosis strong")).to_have_text("This validator is not answering")
+
+
+def test_lines_show_their_cover_through_a_margin_call_and_a_close_out(tmp_path, page):
+    with open_desk(tmp_path, "--no-settler") as desk:
+        cash = t.Quote(t.CASH, 10, 10, 10**9)
+
+        def post(number: int, price: int) -> None:
+            quotes = (cash, t.Quote(5, price, price))
+            desk.send([t.PostPrices(1, number, desk.date, quotes)], 1)
+
+        post(1, 10_000)
+        desk.send([t.SetLine(1, 2, 1_000), t.SetLine(1, 3, 0)], 1)
+        desk.send([t.Pledge(2, 1, t.CASH, 5_00)], 2)
+        desk.send([t.Book(1, 2, 5, 10, t.CASH, 100_00, in_seconds(2))], VENUE)
+        page.goto(f"{desk.network.urls[0]}/member.html?member=2")
+        covered = r"^member-1member-21\.00 USD5\.00 USD0\.00 USD6\.00 USDcovered$"
+        expect(rows(page, "lines")).to_have_text([re.compile(covered)])
+        expect(rows(page, "pledges")).to_have_text(["member-1member-225.00 USD"])
+
+        desk.send([t.Book(2, 1, 5, 100, t.CASH, 1_000_00, desk.date)], VENUE)
+        post(2, 10_101)
+        expect(page.locator("#lines [data-level]")).to_have_text(["margin call: 3.09 USD"])
+        expect(page.locator("#diagnosis")).to_contain_text("1 margin call.")
+        expect(page.locator("#fails [data-level]")).to_have_text(["we lack cover"])
+        screenshot(page, "Margin call")
+
+        desk.run("govern close-out --defaulter 2 --survivor 1")
+        expect(page.locator("#lines")).to_contain_text("closed out, and member-1 is the survivor")
+        expect(page.locator("#fails [data-level]")).to_have_text(["we are closed out"])
+        page.get_by_label("Member").select_option("member-1")
+        page.get_by_label("Search").fill("member-3")
+        expect(page.locator("#lines [data-level]")).to_have_text(["covered"])
+        page.get_by_label("Member").select_option("member-4")
+        expect(page.locator("#funding")).to_be_visible()
+        expect(page.locator("#lines")).to_be_hidden()

@@ -19,7 +19,7 @@ export async function patiently(path, tries = TRIES) {
   }
 }
 
-async function pages(path, after) {
+export async function pages(path, after) {
   const all = [];
   for (;;) {
     const page = await patiently(`${path}&${WAIT}${all.length > 0 ? after(all.at(-1)) : ""}`);
@@ -51,8 +51,8 @@ export const isComplete = (list) => list.length < MOST_ITEMS;
 export const areComplete = ({ listed, own, others }) => [listed, own, others].every(isComplete);
 
 /** Long lists are read less often. */
-export const pauseMsAfter = ({ listed, own, others }) =>
-  (listed.length + own.length + others.length) * PAUSE_FOR_EACH_MS;
+export const pauseMsAfter = ({ listed, own, others, cover }) =>
+  (listed.length + own.length + others.length + (cover?.items ?? 0)) * PAUSE_FOR_EACH_MS;
 
 /** The id of the member with this number or name, if there is one. */
 export function findMember(parties, text) {

@@ -67,6 +67,37 @@ const UPKEEP = {
     named("member", member),
     ` ${on ? "withholds" : "releases"} obligation ${obligation}`,
   ],
+  line({ member, other, credit, existing }) {
+    const act = credit === null ? "remove the" : existing ? "change the" : "give a";
+    const terms = credit === null ? "" : `, with a credit of ${count(BigInt(credit))} price units`;
+    return [`${act} line from `, named("member", member), " to ", named("member", other), terms];
+  },
+  require_lines: ({ member, on }) => [
+    named("member", member),
+    ` takes dated trades ${on ? "only from members with its line" : "from members without its line too"}`,
+  ],
+  appoint_poster: ({ member, poster }) => [
+    `let ${poster === null ? "no venue" : `venue ${poster}`} post the prices of `,
+    named("member", member),
+  ],
+  prices: ({ member, number, good_until, quotes, remove }) => [
+    `update ${number} of the prices of `,
+    named("member", member),
+    `: ${quotes.length} posted and ${remove.length} removed, and all are current until ${date(good_until)}`,
+  ],
+  pledge: ({ account, creditor, asset, quantity }) => [
+    `pledge ${amount(quantity, asset)} in `,
+    named("account", account),
+    " to ",
+    named("member", creditor),
+  ],
+  release: ({ account, creditor, asset, quantity, to }) => [
+    `release ${amount(quantity, asset)} that `,
+    named("account", account),
+    " has pledged to ",
+    named("member", creditor),
+    to === account ? "" : [", and move it to ", named("account", to)],
+  ],
   cancel: ({ member, counterparty, trade }) => [
     "cancel the instruction of ",
     named("member", member),
@@ -110,6 +141,8 @@ const DECISIONS = {
     `${instructions} instructions, ${work_per_day} work a day`,
   suspend: ({ party }) => `suspend party ${party}`,
   reinstate: ({ party }) => `reinstate party ${party}`,
+  close_out: ({ defaulter, survivor }) =>
+    `close out member ${defaulter}, so that member ${survivor} may end their obligations and take their pledges`,
   change_governors: ({ add, remove, threshold }) =>
     `add ${list(add.map(({ key }) => key))} to the governors, remove ${list(remove)}, and let any ${threshold} decide`,
   reconfigure: ({ change }) => describeDecision(change),

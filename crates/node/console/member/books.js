@@ -3,6 +3,7 @@
 import { WAIT, checkpointOf, readStatus } from "../api.js";
 import { assetsOf, learnAssets } from "../assets.js";
 import { listsOf, obligationsOf, patiently } from "../lists.js";
+import { Cover } from "./cover.js";
 
 const NOTICES = 100;
 const READS_AT_ONCE = 6;
@@ -38,13 +39,14 @@ export class Books {
 
   /** `earlier` are the same member's books, if there are any. */
   static async read(member, parties, earlier) {
-    const [status, lists, notices] = await Promise.all([
+    const [status, lists, cover, notices] = await Promise.all([
       readStatus(),
       listsOf(member),
+      Cover.read(member),
       lastNotices(member, Number(parties[member].notices), earlier?.notices ?? []),
     ]);
-    await learnAssets(assetsOf([lists, notices]));
-    return Object.assign(new Books(), { member, parties, status, ...lists, notices });
+    await learnAssets(assetsOf([lists, cover.lines, notices]));
+    return Object.assign(new Books(), { member, parties, status, ...lists, cover, notices });
   }
 
   nameOf(member) {

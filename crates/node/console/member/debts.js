@@ -32,6 +32,17 @@ export function reasons(obligation, books) {
     const what = asset === CASH || asset !== obligation.asset ? "cash" : "securities";
     blame(side, `lack ${what}`, `lacks ${what}`);
   }
+  const { low, high } = obligation;
+  const ways = [[low, high], [high, low]].flatMap(([creditor, debtor]) => {
+    const line = books.cover.line(creditor.member, debtor.member);
+    return line ? { line, debtor } : [];
+  });
+  const closed = ways.find(({ line }) => line.survivor !== null);
+  if (closed) blame(closed.line.survivor === low.member ? high : low, "are closed out", "is closed out");
+  for (const { line, debtor } of closed ? [] : ways) {
+    const own = gains(obligation).filter(({ side }) => side === debtor);
+    if (!books.cover.hasRoom(line, own, books.status.time)) blame(debtor, "lack cover", "lacks cover");
+  }
   return found;
 }
 

@@ -6,7 +6,8 @@ import { MOST_ITEMS, areComplete, findMember, pauseMsAfter } from "../lists.js";
 import { $, count, html, onSubmit, plural, sentence, show } from "../page.js";
 import { forgetPages, onPaging } from "../paging.js";
 import { Books } from "./books.js";
-import { Desk, moment } from "./tables.js";
+import { coverTables } from "./lines.js";
+import { Desk, moment, searching } from "./tables.js";
 
 const PERIOD_MS = 2000;
 
@@ -48,7 +49,9 @@ async function draw() {
   const further = localStorage.getItem(savedAccounts)?.match(/\b\d{1,15}\b/g) ?? [];
   const tables = await desk?.tables($("#search").value, further.map(Number));
   if (!tables || drawing !== drawings) return;
-  for (const [selector, content] of Object.entries(tables)) show($(selector), content);
+  const ofCover = coverTables(desk.books, searching($("#search").value, desk.books.parties));
+  for (const [selector, content] of Object.entries({ ...tables, ...ofCover })) show($(selector), content);
+  $("#lines").hidden = $("#pledges").hidden = desk.books.cover.lines.length === 0;
   $("#books").hidden = false;
 }
 
@@ -57,9 +60,11 @@ function summarise(health, party) {
   const { books, fails, needs, mayNeedMore, today, hasAllFails, hasAllOfToday } = desk;
   const hasNews = party.notices !== books.parties[books.member].notices;
   const mayLack = needs.length > 0 || mayNeedMore;
-  const isTroubled = party.suspended || mayLack || !areComplete(books) || !health.healthy || hasNews;
+  const calls = books.cover.marginCalls.length;
+  const isTroubled = party.suspended || mayLack || calls > 0 || !areComplete(books) || !health.healthy || hasNews;
   const details = [
     party.suspended && "This member is suspended.",
+    calls > 0 && `${plural(calls, "margin call")}.`,
     needs.length > 0 && `${plural(needs.length, "position")} to fund.`,
     hasAllFails && `${hasAllOfToday ? "" : "At least "}${count(today.length)} still to settle today.`,
     !areComplete(books) && `Only the first ${count(MOST_ITEMS)} of each list are counted and searched.`,

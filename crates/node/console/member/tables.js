@@ -38,6 +38,13 @@ function matching(rows, terms, textsOf) {
   });
 }
 
+/** `found` keeps the rows that match, and `none` is what to say if there are none. */
+export function searching(search, parties) {
+  const terms = termsOf(search, parties);
+  const none = search.trim() ? "Nothing matches the search." : "None.";
+  return { terms, none, found: (rows, textsOf) => matching(rows, terms, textsOf) };
+}
+
 export function listing(name, heads, items, cellsOf, none, isWhole = true) {
   if (items.length > 0) return pagedTable({ name, heads, items, cellsOf, size: ROWS, isWhole });
   return quiet(none, isWhole ? "" : ` There may be some after the first ${count(MOST_ITEMS)}, which this page reads.`);
@@ -176,8 +183,7 @@ export class Desk {
 
   /** What to show, by the selector of its place. */
   async tables(search, furtherAccounts) {
-    const none = search.trim() ? "Nothing matches the search." : "None.";
-    const terms = termsOf(search, this.books.parties);
+    const { terms, none } = searching(search, this.books.parties);
     const found = (deals) => matching(deals, terms, textsOfDeal);
     const searched = (name, isWhole, columns) => {
       const deals = this[name];
