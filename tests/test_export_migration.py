@@ -15,7 +15,8 @@ from test_export_troubles import exporting, locked, waiting_for
 
 RELATIONS = """transactions signers instructions pending_instructions failed_instructions
     dated_instructions obligations obligation_trades obligation_events postings balances accounts
-    assets parties keys turns governance statement positions statement_page(1)"""
+    assets parties keys turns governance statement positions statement_page(1)
+    lines pledges prices creditors close_outs margin_calls"""
 
 
 def trade(desk, name: str, has_dates: bool) -> None:

@@ -1,5 +1,5 @@
 //! Why an obligation that is due has not settled. It is a hint: each is judged alone, and a set may settle it
-//! all the same. The export's view `obligations` and the console follow the same rules.
+//! all the same. The console follows the same rules, and so does the export's view `obligations` but for cover.
 
 use std::{
     collections::{BTreeSet, HashMap},

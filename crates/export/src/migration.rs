@@ -20,6 +20,7 @@ pub(crate) const STEPS: &[&str] = &[
         // A step may have a file for each subject.
         include_str!("reached.sql"),
         include_str!("guards.sql"),
+        include_str!("cover.sql"),
     ),
 ];
 /// For each step, the tables that it locks against readers.
@@ -34,7 +35,7 @@ const ALTERED: [&[&str]; STEPS.len()] = [
         "obligation_events",
     ],
 ];
-pub(crate) const VIEWS: &str = include_str!("views.sql");
+pub(crate) const VIEWS: &str = concat!(include_str!("views.sql"), include_str!("cover_views.sql"));
 pub(crate) const FORMAT: i32 = OLDEST_FORMAT + STEPS.len() as i32;
 
 /// Keeps two exporters from both finding the database empty, or old.

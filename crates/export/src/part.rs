@@ -117,9 +117,8 @@ impl Part {
             Release(release) => {
                 release.creditor == self.member || self.accounts.contains(&release.account)
             }
-            AppointPoster(appointment) => appointment.member == self.member,
             // A line that the member is given later is valued with the prices that were posted before it.
-            Prices(_) | RequireLines(_) => true,
+            Prices(_) | RequireLines(_) | AppointPoster(_) => true,
             RequireConsent(rule) => self.accounts.contains(&rule.account),
             Appoint(appointment) => appointment.member == self.member,
             Cancel(it) => [it.member, it.counterparty].contains(&self.member),

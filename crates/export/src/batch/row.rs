@@ -53,18 +53,39 @@ impl Kept {
         envelope: &'a Envelope,
         result: &'a EnvelopeResult,
     ) -> impl Iterator<Item = Row<'a>> {
+        let rows = self.all_rows_of(envelope, result);
+        rows.filter(|row| self.part.as_ref().is_none_or(|(_, flags)| flags[row.index as usize]))
+    }
+
+    /// Everybody's, each with its member.
+    pub(crate) fn opened_accounts(&self) -> impl Iterator<Item = (u64, PartyId)> {
+        let creating = self.block.executed().filter(|(_, result)| !result.created.is_empty());
+        creating.flat_map(|(envelope, result)| self.all_rows_of(envelope, result)).filter_map(
+            |row| {
+                let Transaction::OpenAccount { member } = row.entry.transaction else {
+                    return None;
+                };
+                Some((row.created?, member))
+            },
+        )
+    }
+
+    fn all_rows_of<'a>(
+        &'a self,
+        envelope: &'a Envelope,
+        result: &'a EnvelopeResult,
+    ) -> impl Iterator<Item = Row<'a>> {
         let (height, first_index) = (self.block.height(), result.first_index);
         let (mut ids, mut amounts) = (result.created.iter(), result.swept.iter());
         let entries = envelope.content().entries.iter().zip(&result.outcomes);
-        let rows = entries.zip(first_index..).map(move |((entry, &outcome), index)| {
+        entries.zip(first_index..).map(move |((entry, &outcome), index)| {
             let creates = entry.transaction.creates_an_id(outcome);
             let created = if creates { ids.next().copied() } else { None };
             let sweeps = entry.transaction.sweeps();
             let swept =
                 if sweeps && !outcome.is_failure() { amounts.next().copied() } else { None };
             Row { height, index, first_index, entry, outcome, created, swept }
-        });
-        rows.filter(|row| self.part.as_ref().is_none_or(|(_, flags)| flags[row.index as usize]))
+        })
     }
 
     /// Those of the instructions that the export keeps.

@@ -61,7 +61,7 @@ impl Upkeep {
             Transaction::Propose { ref decision } | Transaction::Approve { ref decision, .. } => {
                 self.decide(decision, id);
             }
-            // The tables of transactions, instructions and obligations have all that these do.
+            // The tables of transactions, instructions, obligations and cover have all that these do.
             Transaction::Transfer { .. }
             | Transaction::Trade { .. }
             | Transaction::Sweep { .. }

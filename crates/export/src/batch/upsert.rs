@@ -12,12 +12,23 @@ const ROWS_PER_STATEMENT: usize = 4_096;
 pub(super) async fn upsert(
     sql: &database::Transaction<'_>,
     table: &str,
+    rows: impl Iterator<Item = Value>,
+    assignments: &str,
+) -> Result<(), Error> {
+    upsert_by(sql, table, "id", rows, assignments).await
+}
+
+/// The same for a table whose primary key has other columns.
+pub(super) async fn upsert_by(
+    sql: &database::Transaction<'_>,
+    table: &str,
+    key: &str,
     mut rows: impl Iterator<Item = Value>,
     assignments: &str,
 ) -> Result<(), Error> {
     let statement = format!(
         "INSERT INTO {table} AS stored SELECT * FROM json_populate_recordset(NULL::{table}, $1::text::json)
-         ON CONFLICT (id) DO UPDATE SET {assignments}"
+         ON CONFLICT ({key}) DO UPDATE SET {assignments}"
     );
     loop {
         let some = Vec::from_iter(rows.by_ref().take(ROWS_PER_STATEMENT));
