@@ -12,7 +12,7 @@ WORK |= {LINE: 256, REQUIRE: 256, POSTER: 256, PLEDGE: 512, RELEASE: 512}
 
 def work_of(row, signers):
     kind = row[0] % LINKED
-    if kind == PRICES: return 32_768 + 128 * (len(row[4]) + len(row[5]))
+    if kind == PRICES: return 32_768 + 416 * (len(row[4]) + len(row[5]))
     if kind == LINE and row[3] is not None and not row[4]: return 32_768
     return (WORK[kind] + (kind in (1, BOOK, SETTLE)) * ((signers - 1) // 2)) * (len(row[1]) if kind == SETTLE else 1)
 

@@ -65,6 +65,7 @@ fn hold_to_work(mut bench: Bench, with_lines: bool) {
                 ),
                 ("bytes of results", result_bytes as u64, most_result_bytes),
             ] {
+                let count = (count as f64 * case.share_of_a_block(load.work() as f64)) as u64;
                 let line = format!("{}: {} {what}", case.name, count * 1_000 / load.work());
                 println!("{line}");
                 if count * 1_000 > most * load.work() {

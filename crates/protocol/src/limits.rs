@@ -98,7 +98,7 @@ impl PriceList {
 
 impl PriceUpdate {
     /// Quoted and removed together.
-    pub const MAX_ASSETS: usize = 1_024;
+    pub const MAX_ASSETS: usize = 512;
 }
 
 impl Genesis {

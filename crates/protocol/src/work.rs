@@ -43,7 +43,7 @@ const PLEDGE: u64 = 512;
 /// What values a member's lines with all its prices, or rewrites its list of those.
 const VALUATION: u64 = 32 << 10;
 /// One price, on as many lines as there can be.
-const PRICE: u64 = 128;
+const PRICE: u64 = 416;
 /// What reads all open motions.
 const MOTION: u64 = 1 << 10;
 /// What copies and hashes the record of an epoch that has as many seats as there can be.

@@ -86,7 +86,7 @@ fn charged_for(envelope: &Envelope) -> u64 {
         Turn(_) | Once(_) => 128,
         Line(terms) if terms.credit.is_some() && !terms.existing => 32_768,
         Line(_) | RequireLines(_) | AppointPoster(_) => 256,
-        Prices(update) => 32_768 + 128 * (update.quotes.len() + update.remove.len()) as u64,
+        Prices(update) => 32_768 + 416 * (update.quotes.len() + update.remove.len()) as u64,
         Pledge(_) | Release(_) => 512,
         Appoint(_) | RequireConsent(_) => 32,
         OpenAccount { .. } | Freeze { .. } | Unfreeze { .. } => 32,

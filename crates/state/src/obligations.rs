@@ -91,7 +91,8 @@ impl Obligations {
         let named = (self.shards.iter_mut().enumerate())
             .filter(|&(number, _)| own(number).any(|some| !some.is_empty()));
         let changed = team.map(named, |(number, shard)| {
-            let (mut outputs, mut shifts) = (Vec::new(), Shifts::default());
+            let mut outputs = Vec::new();
+            let mut shifts = Shifts::with_capacity(own(number).map(Vec::len).sum());
             for stride in own(number).flat_map(|some| some.chunks(STRIDE)) {
                 stride.iter().for_each(|(_, id)| shard.prefetch_entry(id));
                 stride.iter().for_each(|(_, id)| shard.prefetch_line(id));

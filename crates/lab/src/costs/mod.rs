@@ -13,16 +13,13 @@ use std::{fs, path::PathBuf, time::Duration};
 use anyhow::Result;
 use clap::{Args, ValueEnum};
 use rustix::time::{ClockId, clock_gettime};
-use tallyrun_protocol::{BatchBody, Line, Parameters, PriceUpdate};
+use tallyrun_protocol::{BatchBody, PriceUpdate};
 
 pub use bench::{Bench, Load};
 pub use cases::{Case, Kind};
 
 /// No case may take longer for its work than this many times what envelopes of one trade take.
 pub const MOST_TIMES_THE_YARDSTICK: f64 = 2.0;
-
-/// The bound is held for a network in which so many members have each given all the lines that they can.
-const MEMBERS_WITH_ALL_LINES: f64 = (Line::MAX_PER_MEMBER + 1) as f64;
 
 #[derive(Args)]
 pub struct Options {
@@ -92,7 +89,7 @@ fn print_rows(bench: &mut Bench, cases: &[Case], rounds: u64) -> f64 {
         // In turns with the yardstick, so that a busy machine slows both alike.
         let mut rounds = Vec::from_iter((0..rounds).map(|_| {
             let (standard, timing) = (time(bench, &yardstick), time(bench, case));
-            (share_of_a_block(case, timing) * timing.total() / standard.total(), timing)
+            (case.share_of_a_block(timing.work_of_each) * timing.total() / standard.total(), timing)
         }));
         rounds.sort_by(|one, other| one.0.total_cmp(&other.0));
         let (ratio, Timing { work_of_each, checking, executing }) = rounds[rounds.len() / 2];
@@ -103,15 +100,6 @@ fn print_rows(bench: &mut Bench, cases: &[Case], rounds: u64) -> f64 {
         worst = worst.max(ratio);
     }
     worst
-}
-
-/// How much of the largest block the case can fill. One that is dear only the first time in a block, since its
-/// member's lines are then copied and hashed, needs another member for each repetition.
-fn share_of_a_block(case: &Case, timing: Timing) -> f64 {
-    if case.most_per_block > 1 {
-        return 1.0;
-    }
-    (MEMBERS_WITH_ALL_LINES * timing.work_of_each / Parameters::MAX_BLOCK_WORK as f64).min(1.0)
 }
 
 /// Times are in nanoseconds for each unit of work.

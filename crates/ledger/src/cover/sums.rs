@@ -12,6 +12,7 @@ use crate::Owed;
 
 /// Each pair is in one, so that several threads can bring them up to date.
 const SHARDS: usize = 32;
+const STRIDE: usize = 32;
 
 #[derive(Default)]
 pub struct Sums {
@@ -55,11 +56,35 @@ struct Shift {
     growth: i8,
 }
 
-/// Changes to obligations, by shard. Those of one obligation are in order.
-#[derive(Default)]
-pub struct Shifts([Vec<Shift>; SHARDS]);
+/// Changes to obligations. Those of one obligation are in order.
+///
+/// Those of one shard are chained, since a block would otherwise grow a thousand short lists.
+pub struct Shifts {
+    all: Vec<Shift>,
+    /// For each, the place of its shard's next one, or `NONE`.
+    next: Vec<u32>,
+    /// For each shard, the places of its first and its last.
+    ends: [[u32; 2]; SHARDS],
+}
+
+const NONE: u32 = u32::MAX;
 
 impl Shifts {
+    pub fn with_capacity(count: usize) -> Self {
+        let ends = [[NONE; 2]; SHARDS];
+        Self { all: Vec::with_capacity(count), next: Vec::with_capacity(count), ends }
+    }
+
+    #[inline]
+    fn of_shard(&self, shard: usize) -> impl Iterator<Item = &Shift> {
+        let mut at = self.ends[shard][0] as usize;
+        std::iter::from_fn(move || {
+            let shift = self.all.get(at)?;
+            at = self.next[at] as usize;
+            Some(shift)
+        })
+    }
+
     /// Both are of the same obligation.
     #[inline]
     pub fn note(&mut self, before: Option<Position>, after: Option<Position>) {
@@ -71,7 +96,11 @@ impl Shifts {
         let [before, remaining] =
             [before, after].map(|position| position.map(|some| some.remaining).unwrap_or_default());
         let shift = Shift { position: Position { remaining, ..any }, before, growth };
-        self.0[shard_of(shift.pair())].push(shift);
+        let ([first, last], at) = (&mut self.ends[shard_of(shift.pair())], self.all.len() as u32);
+        *self.next.get_mut(*last as usize).unwrap_or(first) = at;
+        *last = at;
+        self.all.push(shift);
+        self.next.push(NONE);
     }
 }
 
@@ -94,6 +123,15 @@ impl Shift {
     fn reversed(&self) -> Self {
         let position = Position { remaining: self.before, ..self.position };
         Self { position, before: self.position.remaining, growth: -self.growth }
+    }
+
+    /// Brings the sums of its security into the cache.
+    #[inline]
+    fn touch(&self, shard: &HashMap<Pair, PairSums>) {
+        let sums = shard.get(&self.pair());
+        std::hint::black_box(
+            sums.and_then(|sums| sums.by_asset.get(&self.position.assets[0])).copied(),
+        );
     }
 
     #[inline]
@@ -181,7 +219,7 @@ impl Sums {
         let mut sums = Self::default();
         let mut obligations = obligations.peekable();
         while obligations.peek().is_some() {
-            let mut shifts = Shifts::default();
+            let mut shifts = Shifts::with_capacity(0);
             for owed in obligations.by_ref().take(BATCH) {
                 shifts.note(None, Some(Position::of(owed)));
             }
@@ -204,8 +242,8 @@ impl Sums {
 
     pub fn undo(&mut self, block: &[Shifts], team: Team<'_>) {
         team.map(changed_shards(&mut self.shards, block), |(number, shard)| {
-            let shifts = block.iter().flat_map(|shifts| &shifts.0[number]);
-            shifts.rev().for_each(|shift| shift.reversed().apply(shard));
+            let shifts = Vec::from_iter(block.iter().flat_map(|shifts| shifts.of_shard(number)));
+            shifts.iter().rev().for_each(|shift| shift.reversed().apply(shard));
         });
     }
 
@@ -219,8 +257,13 @@ impl Sums {
         let block = &self.shifts;
         let gains = team.map(changed_shards(&mut self.shards, block), |(number, shard)| {
             let mut gains = HashMap::<_, Worth>::default();
-            for shift in block.iter().flat_map(|shifts| &shifts.0[number]) {
-                shift.apply(shard);
+            let shifts = Vec::from_iter(block.iter().flat_map(|shifts| shifts.of_shard(number)));
+            for stride in shifts.chunks(STRIDE) {
+                // So short a loop waits for all of the stride's sums at once.
+                stride.iter().for_each(|shift| shift.touch(shard));
+                stride.iter().for_each(|shift| shift.apply(shard));
+            }
+            for shift in shifts {
                 let [low, high] = shift.members();
                 for (side, way) in [(low, high), (high, low)].into_iter().enumerate() {
                     if cover.has_line(way.0, way.1) {
@@ -266,6 +309,6 @@ fn changed_shards<'a>(
     shards: &'a mut [HashMap<Pair, PairSums>; SHARDS],
     block: &'a [Shifts],
 ) -> impl Iterator<Item = (usize, &'a mut HashMap<Pair, PairSums>)> {
-    let has_changed = |number: usize| block.iter().any(|shifts| !shifts.0[number].is_empty());
+    let has_changed = |number: usize| block.iter().any(|shifts| shifts.ends[number][0] != NONE);
     shards.iter_mut().enumerate().filter(move |&(number, _)| has_changed(number))
 }

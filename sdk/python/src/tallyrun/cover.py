@@ -7,7 +7,7 @@ from dataclasses import dataclass
 
 from ._codec import I128, I256, U64, Sized
 
-MAX_QUOTES = 1_024
+MAX_QUOTES = 512
 """One ``PostPrices`` can quote or remove so many assets."""
 
 

@@ -3,8 +3,8 @@
 //! A block values and hashes a member's lines once, so the worst for its work is one transaction for each member.
 
 use tallyrun_protocol::{
-    AssetId, Line, LineRule, LineTerms, Outcome, PartyId, PosterAppointment, PriceUpdate, Quote,
-    Transaction, development::VENUE,
+    AssetId, Line, LineRule, LineTerms, Outcome, Parameters, PartyId, PosterAppointment,
+    PriceUpdate, Quote, Transaction, development::VENUE,
 };
 
 use super::{Case, Kind};
@@ -12,6 +12,20 @@ use crate::costs::Bench;
 use crate::costs::lines::{self, HOUSE, LINES, PRICE_UPDATES, debtor};
 
 type Draw = Box<dyn Fn(u64, u64) -> Transaction>;
+
+/// Costs are held to their bounds for a network in which so many members have each given all the lines that they can.
+const MEMBERS_WITH_ALL_LINES: f64 = (Line::MAX_PER_MEMBER + 1) as f64;
+
+impl Case {
+    /// How much of the largest block it can fill. One that is dear only the first time in a block, since its member's
+    /// lines are then copied and hashed, needs another member for each repetition.
+    pub fn share_of_a_block(&self, work_of_each: f64) -> f64 {
+        if self.most_per_block > 1 {
+            return 1.0;
+        }
+        (MEMBERS_WITH_ALL_LINES * work_of_each / Parameters::MAX_BLOCK_WORK as f64).min(1.0)
+    }
+}
 
 pub(super) fn cases(
     kind: Kind,

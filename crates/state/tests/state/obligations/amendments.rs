@@ -104,7 +104,7 @@ fn prices_pay_for_their_time_and_a_member_has_only_so_many() {
         let outcome = if some.len() == 1 { PricesQuota } else { Settled };
         let used = chain.used(HOUSE).work_per_day;
         chain.expect(&[HOUSE], &[chain.prices(some)], &[outcome]);
-        assert_eq!(chain.used(HOUSE).work_per_day - used, 128 + 32_768 + 128 * some.len() as u64);
+        assert_eq!(chain.used(HOUSE).work_per_day - used, 128 + 32_768 + 416 * some.len() as u64);
     }
     assert_eq!(credit(20, 0).work(1), 32_768);
 }
