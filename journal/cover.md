@@ -61,7 +61,27 @@ An attack on that design's model found eleven faults. Each has a test in [`amend
 
 ## What it costs
 
-COSTS
+The figures are medians of alternating runs of `tallyrun-lab exec` on the EPYC, against dc3af2a9. They include all of protocol 3. `booked` has no lines, so it shows what every `book` pays for the sums.
+
+| Workload | Serial | 2 threads | 8 threads |
+|---|---|---|---|
+| `market`, 25 million accounts, 7 runs | 768,000 to 760,000 | 1,196,000 to 1,233,000 | 3,223,000 to 3,318,000 |
+| `booked`, 9 runs | 625,000 to 541,000 | 1,089,000 to 892,000 | 2,139,000 to 1,939,000 |
+
+`booked` first lost 20% to 27%, in four noisy runs. A block then noted its changes in a thousand short lists, and waited for each sum in turn.
+
+`tallyrun-lab costs` times the new kinds on a house with 1,008 lines, each with obligations in as many securities as an update can name. The slowest of the old kinds took 1.8 to 2.4 times [the yardstick](work.md).
+
+| Case | Work | Times the yardstick |
+|---|---|---|
+| `prices` of 1,024 assets, at 128 work for each | 164,096 | **5.1** |
+| `prices` of 512 assets, at 416 for each, as it is now | 246,016 | 1.8 |
+| `prices` of one asset | 33,440 | 1.2 |
+| `line` that is opened | 33,024 | 0.4 |
+| Any other, such as a `pledge` or a `book` on a line | 320 to 768 | at most 0.6 |
+
+The first transaction of a block that touches a member's lines copies and hashes all of them, which is far more than its work pays for. A block can do that only once for each member.
+So the last row is for a block in which 1,025 members that have each given all their lines do so. It grows with the number of such members.
 
 ## What stays a limit
 

@@ -153,13 +153,15 @@ def test_lines_show_their_cover_through_a_margin_call_and_a_close_out(tmp_path, 
         expect(page.locator("#diagnosis")).to_contain_text("1 margin call.")
         expect(page.locator("#fails [data-level]")).to_have_text(["we lack cover"])
         screenshot(page, "Margin call")
+        desk.send([t.PostPrices(1, 3, 0, ())], 1)
+        expired = "counterparty has let its prices expire"
+        expect(page.locator("#fails [data-level]")).to_have_text([expired])
 
         desk.run("govern close-out --defaulter 2 --survivor 1")
         expect(page.locator("#lines")).to_contain_text("closed out, and member-1 is the survivor")
         expect(page.locator("#fails [data-level]")).to_have_text(["we are closed out"])
-        page.get_by_label("Member").select_option("member-1")
-        page.get_by_label("Search").fill("member-3")
+        page.goto(f"{desk.network.urls[0]}/member.html?member=1&search=member-3")
         expect(page.locator("#lines [data-level]")).to_have_text(["covered"])
-        page.get_by_label("Member").select_option("member-4")
+        page.goto(f"{desk.network.urls[0]}/member.html?member=4")
         expect(page.locator("#funding")).to_be_visible()
         expect(page.locator("#lines")).to_be_hidden()

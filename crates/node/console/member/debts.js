@@ -35,13 +35,15 @@ export function reasons(obligation, books) {
   const { low, high } = obligation;
   const ways = [[low, high], [high, low]].flatMap(([creditor, debtor]) => {
     const line = books.cover.line(creditor.member, debtor.member);
-    return line ? { line, debtor } : [];
+    return line ? { line, creditor, debtor } : [];
   });
   const closed = ways.find(({ line }) => line.survivor !== null);
   if (closed) blame(closed.line.survivor === low.member ? high : low, "are closed out", "is closed out");
-  for (const { line, debtor } of closed ? [] : ways) {
+  for (const { line, creditor, debtor } of closed ? [] : ways) {
     const own = gains(obligation).filter(({ side }) => side === debtor);
-    if (!books.cover.hasRoom(line, own, books.status.time)) blame(debtor, "lack cover", "lacks cover");
+    if (books.cover.hasRoom(line, own, books.status.time)) continue;
+    if (books.cover.hasCurrentPrices(line, books.status.time)) blame(debtor, "lack cover", "lacks cover");
+    else blame(creditor, "have let our prices expire", "has let its prices expire");
   }
   return found;
 }
