@@ -622,6 +622,7 @@ The letters of these ids name the part that was being tested.
 | [W2](w2-refused-correction.md) | A refused correction let its original go | fixed |
 | [W6](w6-ids-from-a-spreadsheet.md) | Ids that a spreadsheet had spoilt were signed | fixed |
 | [F10](f10-modules-share-a-count.md) | Tests of folders ran out of members if one process ran two of their modules | fixed |
+| [F11](f11-a-child-kept-the-lock.md) | A test's child process kept another test's data folder locked | fixed |
 | [RE25](re25-locked-out-after-an-outage.md) | After an outage, a client that paid steadily never got through again | fixed |
 | [CL59](cl59-follower-goes-back.md) | Python's follower went back to its last transaction, and died if that was pruned | fixed |
 | [CL60](cl60-amounts-from-another.md) | From the 17th page on, another validator than the home gave the amounts | fixed |

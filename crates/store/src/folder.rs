@@ -34,7 +34,14 @@ pub(crate) struct Folder {
     reserved_bytes: u64,
     /// The first sync that failed, and why.
     failure: OnceLock<(PathBuf, String)>,
-    _lock: File,
+    lock: File,
+}
+
+impl Drop for Folder {
+    /// A child process that another thread is just starting has a copy of the file, and would keep the lock for a moment.
+    fn drop(&mut self) {
+        self.lock.unlock().ok();
+    }
 }
 
 impl Folder {
@@ -59,7 +66,7 @@ impl Folder {
         }
         let may_pack = Arc::new(AtomicBool::new(check(path, &owner)? == VERSION));
         let failure = OnceLock::new();
-        Ok(Self { path: path.into(), owner, may_pack, reserved_bytes, failure, _lock: lock })
+        Ok(Self { path: path.into(), owner, may_pack, reserved_bytes, failure, lock })
     }
 
     /// From now on release 0.3.0 refuses the folder, which it would otherwise misread.
@@ -226,5 +233,21 @@ pub(crate) fn remove(path: &Path) -> Result<bool> {
     match if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) } {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
         removed => removed.map(|()| true).at(path),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_copy_of_the_locks_file_does_not_keep_the_folder() {
+        let path = tempfile::tempdir().unwrap();
+        let claim = || Folder::claim(path.path(), Digest::ZERO, ValidatorId(0), 0);
+        let folder = claim().unwrap();
+        let _inherited = folder.lock.try_clone().unwrap();
+        assert!(matches!(claim(), Err(Error::Locked(_))));
+        drop(folder);
+        claim().unwrap();
     }
 }
