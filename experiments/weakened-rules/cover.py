@@ -46,7 +46,7 @@ BREAKS = {
     "a stop takes no waiver back": (WAIVE, "gives_up(own.mark)", "!WEAK && SAME"),
     "a new line ignores old obligations": (SUMS, "let unpriced =", "if WEAK { return Worth::ZERO; } SAME"),
     "a new price leaves the pledges as they were": (CLOSING, "line.pledges_revalued(&changes)", "if WEAK { Worth::ZERO } else { SAME }"),
-    "undoing a block leaves the sums": (SUMS, "shifts.rev()", "SAME.filter(|shift| !WEAK || shift.growth != 0)"),
+    "undoing a block leaves the sums": (SUMS, "shifts.iter().rev()", "SAME.filter(|shift| !WEAK || shift.growth != 0)"),
     "no count by the day of falling due": (DUE, "let key = Key { member, venue, day: date.unwrap_or(*now).day() };", "if WEAK { return; } SAME"),
     "no charge for opening an obligation": (METER, "for bill in bills {", "SAME if WEAK { break; }"),
 }
