@@ -23,13 +23,14 @@ Now a reference exempts a file only from the comparison with other references, a
 
 ## Speed
 
-A file of 100,000 transfers on `tallyrun devnet --delays continents`, from the start of `submit` to its end. Four validators and the command shared four cores of a busy machine, and the build was only lightly optimised. The first and last rows were timed alternately.
+A file of 100,000 transfers on `tallyrun devnet --delays continents`, from the start of `submit` to its end. Four validators and the command shared four cores of a busy machine, and the build was only lightly optimised. The first and third rows were timed alternately.
 
 | | Seconds | Envelopes signed, for 29 |
 |---|---|---|
 | Release 0.4.1, one at a time | 15.8, 16.4, 16.6 | 29 |
 | Eight turns at once | 5.0, 5.3, 5.4, 6.0 | 35 to 37 |
 | The same, and turns stay with one lead | 3.6, 3.7, 4.0 | 29 |
+| The same, and the first head is read at the present height | 3.7, 3.7, 3.9, 3.9 | 29 |
 
 The client spreads a burst over all validators, to spare its home's uplink. Turns then overtook each other, and those behind were signed again. So a turn now stays with a busy lead, and the engine keeps within the same bytes on their way as the client did.
 That is 25 MB divided by the number of validators, so among a hundred a file has about three full turns on their way, and not eight. We have not measured that.
@@ -40,9 +41,9 @@ The aim was that the engine and what is left of `bulk` have no more lines than `
 
 | | 0.4.1 | Now |
 |---|---|---|
-| Bulk files | 2,973 | 3,203 |
+| Bulk files | 2,973 | 3,206 |
 | Folders | 3,051 | 3,352 |
-| The engine | | 2,453 |
+| The engine | | 2,488 |
 
 - **Nothing of protocol 2 could go yet.** 0.5.0 runs under it, and begun files end in it. So plain envelopes, their expiry and the local comparison of files stay beside the turns, and so does the folders' survey. Only the repair of half groups, and signing without checks, are gone.
 - **Most of the rest is new to users:** the outbox, recovery with its command, the naming of a file's series, the `file` row, `to_member` and the spreadsheet's ids. The outbox replaces code in Java and in every gateway, which this count leaves out.
