@@ -231,7 +231,7 @@ fn a_new_real_network_takes_no_file_that_could_have_been_cut() {
     shell.fails("submit bare.csv --key buyer.key", "does not say how many rows");
     shell.ok("submit bare.csv --key buyer.key --rows 1");
     shell.ok("submit bare.csv --key buyer.key");
-    shell.write("counted.csv", &format!("{header}file,,,,1,DAY-1\ntransfer,1,0,EUR,1.00,\n"));
+    shell.write("counted.csv", &format!("{header}file,,,,1,DAY-1\ntransfer,1,0,EUR,2.00,\n"));
     shell.ok("submit counted.csv --key seller.key --key buyer.key");
 
     std::fs::remove_file(shell.path("counted.csv.journal")).unwrap();
@@ -239,5 +239,5 @@ fn a_new_real_network_takes_no_file_that_could_have_been_cut() {
     shell.fails("recover counted.csv", "--party");
     shell.ok("recover counted.csv --party buyer");
     assert_eq!(shell.json("submit counted.csv --status")["counts"]["settled"], 1);
-    assert_eq!(shell.balance(0, 0), 200);
+    assert_eq!(shell.balance(0, 0), 300);
 }
