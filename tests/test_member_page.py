@@ -157,6 +157,7 @@ def test_lines_show_their_cover_through_a_margin_call_and_a_close_out(tmp_path, 
         expired = "counterparty has let its prices expire"
         expect(page.locator("#fails [data-level]")).to_have_text([expired])
 
+        post(4, 10_101)
         desk.run("govern close-out --defaulter 2 --survivor 1")
         expect(page.locator("#lines")).to_contain_text("closed out, and member-1 is the survivor")
         expect(page.locator("#fails [data-level]")).to_have_text(["we are closed out"])

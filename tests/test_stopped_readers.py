@@ -46,10 +46,13 @@ POSTS = {
 GETS = {
     "/v1/envelopes/{id}": f"/v1/envelopes/{NOTHING}?wait=none",
     "/v1/accounts/{id}": "/v1/accounts/0",
+    "/v1/guards/{id}": f"/v1/guards/{NOTHING}",
     "/v1/checkpoints/{id}": "/v1/checkpoints/1",
     "/v1/endings/{id}": f"/v1/endings/{NOTHING}?timeout_ms=0",
     "/v1/members/{id}/notices": "/v1/members/0/notices?timeout_ms=0",
     "/v1/members/{id}/instructions": "/v1/members/0/instructions",
+    "/v1/members/{id}/lines/{debtor}": "/v1/members/0/lines/1",
+    "/v1/members/{id}/prices": "/v1/members/0/prices",
 } | {
     path: path
     for path in [
@@ -68,6 +71,7 @@ GETS = {
         "/v1/health",
         "/v1/keys",
         "/v1/latest",
+        "/v1/lines",
         "/v1/motions",
         "/v1/obligations",
         "/v1/parties",
