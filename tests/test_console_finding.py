@@ -137,7 +137,7 @@ def test_the_longest_references_push_nothing_out_of_view(desk, page, width):
     waiting = t.Instruction(30, t.Side.DELIVER, ours, 32, *terms)
     desk.send([*entries, t.Entry("W" * 35, False, waiting), t.Transfer(0, 1, 0, 1)], 30, 31, 0)
     page.set_viewport_size({"width": width, "height": 900})
-    beyond = """() => [...document.querySelectorAll(".records td")]
+    beyond = """() => [...document.querySelectorAll(":is(#books, #found, #latest) td")]
         .filter((cell) => {
             const edge = cell.closest(".card").getBoundingClientRect().right;
             return cell.getBoundingClientRect().right > Math.min(edge, innerWidth);
