@@ -32,7 +32,7 @@ For two releases the settler guessed what each net was worth, and members got ro
 | The worth of a part | Its share, and the bid of one unit of cash for the rounding | The exact worth: it does not grow with the part, so a cut could leave a room short that no other cut mends |
 | All or none | The first net gives each of the others a token, and needs one from each | The ring of tokens of 0.4.1, which had to be built anew from all nets for each round |
 
-Each tie is trimmed by itself before the whole set is. Otherwise a pair that could never settle kept the cash from one that could, in every pass, since the later in rank is cut first.
+Each tie is trimmed by itself before the whole set is. By reasoning, a pair that can never settle could otherwise keep the cash from one that can, in every pass, since the later in rank is cut first.
 
 ## What settles
 
@@ -48,6 +48,7 @@ The optimum is a linear program's (HiGHS), with one set of any size and no rule 
 | The small day, whose largest payer is in 38% of the trades | | 88.43% | 75% to 80% | **88.37%** |
 
 The bold figures are one run each on four validators, the first three of `pytest tests/test_clearing_day.py --full-size -rP`, with two million `book`s. The others are of the planner without a network, stopped after 30 passes in the second row's fourth column.
+With lines, a band of 5% and no credit, CI's form of that test gave 98.46% in 1.28 legs for each net, and 97.94% after the suspension, in one run each.
 The tests once ran the small day, with floors of 96% and 69%. No plan reaches the aims there, since the house cannot pass on what its busiest member does not deliver. Now CI books the large day's nets directly, and asks for the aims.
 
 | Tried, on the small day's default | Gives |
@@ -106,10 +107,13 @@ The first settler did 7,500 legs a second.
 | 950 legs, and a window by the age of blocks | 4 | 25.9, 50.4 | 844 |
 | | 16 | 28.4, 57.2 | 1,936, and **2,064 in the minute after the date** |
 | | 16, a third killed | 32.1, 62.0 | 1,776 |
-| Today's, at c53a65d3 | 16 | 28.9, 56.3 | 1,752 |
+| That of 0.4.0, at c53a65d3 | 16 | 28.9, 56.3 | 1,752 |
 | | 16, a third killed | 32.9, 58.7 | 1,768 |
+| On lines, which waits for no complete date, at 783c8808; three runs | 16 | 3.9, 43.9; 3.9, 37.3; 3.8, 38.2 | 1,176; 1,704; 1,616. In the minute after the date: 1,216; 1,856; 1,688 |
 
-That meets both limits, but it is 37,000 legs a second where half of each block would be 88,000. Falling due costs the members nothing, and settling takes them from 1.0 s to 1.75. In the first runs among 16 the added wait was before the proposal,
+On lines it settles while the date is still falling due, and so ends sooner. Those runs were on another such machine, and the old settler was not run beside them.
+
+That of 0.4.0 met both limits, but at 37,000 legs a second where half of each block would be 88,000. Falling due costs the members nothing, and settling takes them from 1.0 s to 1.75. In the first runs among 16 the added wait was before the proposal,
 and among four there was none. We take that for the limit on heavy lanes. We expected small envelopes to lift it, and they did not, so the cause is not shown. The age of blocks was the wrong signal in any case, since it does not see a queue in a lane.
 
 On the same machine `tallyrun-lab exec --workload booked --accounts 1000000` does 2.85 million `book`s a second on 8 threads.

@@ -40,11 +40,11 @@ def test_netting_never_pauses_and_every_old_obligation_settles(tmp_path, monkeyp
     with open_desk(tmp_path, "--no-settler") as desk, ThreadPoolExecutor(1) as threads:
         network, venue = desk.network, Venue(desk)
         buyers, gains, loses = (desk.empty_accounts(*MEMBERS) for _ in range(3))
-        date = in_seconds(6)
+        date, nets = in_seconds(6), []
         for buyer, gain, loss in zip(buyers, gains, loses, strict=True):
             purchase = t.Book(HOUSE, buyer, SHARE, 100, t.CASH, 5_000_00, date)
-            nets = [purchase, *bare(HOUSE, gain, 300_00, date), *bare(loss, HOUSE, 700_00, date)]
-            desk.send(nets, VENUE)
+            nets += [purchase, *bare(HOUSE, gain, 300_00, date), *bare(loss, HOUSE, 700_00, date)]
+        desk.send(nets, VENUE)
         desk.fund({(buyer, t.CASH): 2_000_00 for buyer in buyers})
         load = threads.submit(venue.run)
 
