@@ -93,6 +93,7 @@ does not have was measured on one of those.
 | [Deltas](deltas.md) | Changed holdings are sealed every few seconds, and a state is loaded and served by patching each chunk. |
 | [Obligations](obligations.md) | A dated trade is a debt that one transaction settles in sets, and two rounds of attacks gave the rules their shape. |
 | [Cover](cover.md) | The ledger checks one number for each line, at the creditor's own prices, when a trade enters and when a gain leaves. |
+| [Attacking cover](attacking-cover.md) | A member, an accomplice, a poster and a thief found no way round the invariant, and seven faults around it. |
 | [Files and keys](files-and-keys.md) | One reader takes what spreadsheets save, a bulk file is checked into a spool, and one thread for each key calls a token. |
 | [ISO 20022](iso20022.md) | A folder's journal records each decision, both sides hash their way to one trade id, and what is not understood is refused. |
 | [Folders on turns](folders-on-turns.md) | The notes of a folder's turns are its journal, and what cannot be proven stops the run. |

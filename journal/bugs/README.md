@@ -644,6 +644,7 @@ The letters of these ids name the part that was being tested.
 | [O44](o44-a-clock-hides-a-start.md) | The check from outside blames a starting validator whose clock is wrong | fixed |
 | [O45](o45-the-check-sends-nothing.md) | Among 100 validators, the check from outside sent nothing for 5 s and blamed the network | fixed |
 | [O46](o46-a-new-client-meets-a-fault.md) | The check from outside timed clients that could not yet confirm the epoch | fixed |
+| [O47](o47-a-true-refusal-of-a-stopped-payer.md) | The check from outside blamed a client for a true refusal of a payer that had just been stopped | fixed |
 | [W7 to W9](w7-console-says-what-is-not-so.md) | The console said what was not so | fixed |
 | [W12](w12-a-slewed-clock-slows-links.md) | A clock that was being slewed slowed its validator's links | fixed |
 | [W14 to W16](w14-operators-are-misled.md) | A container did not return after a boot, `/metrics` had the wrong format, and errors of the disk named the wrong remedy | fixed |

@@ -111,7 +111,8 @@ class House:
             return [asset, bid * unit, (bid + s.pick.choice([0, 0, 1, 200]) * bool(asset or not bid)) * unit, s.pick.choice([0, 300, 10**7, 2**64 - 1])]
         assets = s.pick.sample([0, *range(301, 309), 900, 901], 11 if number == 1 else s.pick.randint(0, 11))
         removed = [assets.pop() for _ in range(bool(assets) and s.pick.random() < .15)]
-        return PRICES, member, number, soon(s.pick.choice([.5, 3, 6, 6, 20])), list(map(quote, assets)), removed
+        good_until = s.pick.choice([0, 2**64 - 1, *map(soon, [.5, .5, 3, 3, 6, 6, 6, 6, 20, 20])])
+        return PRICES, member, number, good_until, list(map(quote, assets)), removed
 
     async def post_prices(s, member):
         net = s.net

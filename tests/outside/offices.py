@@ -7,6 +7,13 @@ from wire import *
 
 SHARE, PAYER = 301, 99
 MUST_SEE = ["fault:office killed", "confirmations compared", "confirmed parts", "statements compared", "dividends compared", "claims compared"]
+LINES = "(SELECT coalesce(json_agg(json_build_array(creditor, debtor, credit, pledged, worth, cover, survivor, prices_expired) ORDER BY creditor, debtor), '[]') FROM lines)"
+
+
+def lines_in(model, member):
+    """As an export must show them. It leaves out one that only a close-out keeps."""
+    lines = [it for it in model.cover.listed(member) if it["credit"] is not None or it["pledges"]]
+    return [[*(it[name] for name in "creditor debtor credit pledged worth cover survivor".split()), model.time > model.cover.now.terms_of(it["creditor"]).good_until] for it in lines]
 
 
 def earned(amount):
@@ -18,7 +25,8 @@ def accounts_of(member):
 
 
 class Office:
-    def __init__(s, net, member, url, has_a_part, die_with_parent):
+    def __init__(s, net, member, url, has_a_part, psql, die_with_parent):
+        s.psql = psql
         s.net, s.member, s.url, s.has_a_part, s.die_with_parent = net, member, url, has_a_part, die_with_parent
         s.out = net.dir / f"office-{member}"
 
@@ -51,6 +59,7 @@ class Office:
         for step in itertools.takewhile(lambda _: net.running(), itertools.cycle(steps)):
             await s.run(*step, patience=net.pick.choice([.1, .5, 2, 10, 10]) * net.pick.uniform(.5, 1))
             await asyncio.sleep(1)
+            await s.read_lines()
         for step in steps:
             said = await s.insist(*step)
         files = sorted(s.out.glob("*.xml"))
@@ -58,6 +67,12 @@ class Office:
         s.advised = int(json.loads(said)["height"])
         for at, has_ex_date in zip(times, (False, True, False)):
             await s.look_back(at, has_ex_date)
+
+    async def read_lines(s):
+        if s.has_a_part and s.net.o.cover:
+            process = await asyncio.create_subprocess_exec(s.psql, s.url, "-XAtc", f"SELECT json_build_object('h', height, 'lines', {LINES}) FROM progress", stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
+            if said := (await process.communicate())[0].strip():
+                s.net.note("own lines", member=s.member, **json.loads(said))
 
     async def look_back(s, at, has_ex_date):
         folder = s.net.dir / f"office-{s.member}-{at}"
@@ -72,10 +87,10 @@ class Office:
 
 async def work(net, psql, url, die_with_parent):
     """Members 0 and 1 have their own parts. Member 2 reads the whole."""
-    offices = [Office(net, 2, url, False, die_with_parent)]
+    offices = [Office(net, 2, url, False, psql, die_with_parent)]
     for member in 0, 1:
         subprocess.run([psql, url, "-qc", f"CREATE DATABASE part{member}"], check=True)
-        offices.append(Office(net, member, f"{url.rpartition('/')[0]}/part{member}", True, die_with_parent))
+        offices.append(Office(net, member, f"{url.rpartition('/')[0]}/part{member}", True, psql, die_with_parent))
     await asyncio.gather(*(it.work() for it in offices))
 
 
