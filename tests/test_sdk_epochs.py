@@ -48,7 +48,7 @@ async def test_results_and_expiries_are_proven_after_changes_of_validators(netwo
     async with t.Client(network.genesis, network.urls) as client:
         first = client.sign([PAYMENT], [PAYER])
         old = await client.submit(first)
-        await change(network, client, t.ChangeValidators((), (3,)))
+        await change(network, client, t.ChangeValidatorsLoweringF((), (3,), least_f=0))
         await hear_newcomer(network, client, 3)
         await change(network, client, t.ChangeValidators((3,), (1,)))
         envelope = client.sign([PAYMENT], [PAYER])

@@ -91,7 +91,13 @@ public class Reader {
         yield last.symbol() + " " + last.decimals();
       }
       case "ending" -> {
-        Instruction sale = (Instruction) envelope.entries().get(3).transaction();
+        Instruction sale =
+            envelope.entries().stream()
+                .map(entry -> entry.transaction())
+                .filter(Instruction.class::isInstance)
+                .map(Instruction.class::cast)
+                .findFirst()
+                .orElseThrow();
         Ending ending = client.ending(sale, within).get();
         yield place(ending.height(), ending.time());
       }

@@ -36,7 +36,7 @@ class Question:
     has_pass: bool
     within_ms: int
     envelope: str
-    """In hexadecimal. Its first entry is the instruction whose ending is asked for."""
+    """In hexadecimal. It has the instruction whose ending is asked for."""
     height: int
     """Of a block."""
     notice: int
@@ -98,6 +98,11 @@ def python(question: Question) -> Reading:
     return asyncio.run(run())
 
 
+def _instruction_in(envelope: t.Envelope) -> t.Instruction:
+    transactions = (entry.transaction for entry in envelope.content.entries)
+    return next(side for side in transactions if isinstance(side, t.Instruction))
+
+
 async def _read_in_python(client: t.Client, question: Question) -> list[int] | str:
     envelope, timeout = t.Envelope.parse(bytes.fromhex(question.envelope)), question.within_ms / 1e3
     match question.read:
@@ -119,7 +124,7 @@ async def _read_in_python(client: t.Client, question: Question) -> list[int] | s
         case "prices":
             answer = await client.prices(0, timeout=timeout)
         case "ending":
-            answer = await client.ending(envelope.content.entries[-2].transaction, timeout=timeout)
+            answer = await client.ending(_instruction_in(envelope), timeout=timeout)
         case "notices":
             async with contextlib.aclosing(
                 client.notices(0, question.notice, timeout=timeout)
@@ -198,9 +203,9 @@ def command_line(question: Question) -> Reading:
             case "assets":
                 command = ["assets"]
             case "ending":
-                command = ["ending", envelope.content.entries[-2].transaction.id.hex()]
+                command = ["ending", _instruction_in(envelope).id.hex()]
             case "notices":
-                ended = envelope.content.entries[-2].transaction.id.hex()
+                ended = _instruction_in(envelope).id.hex()
                 command = ["notices", 0, "--from", question.notice, "--id", ended]
             case "renewal":
                 receipt = shutil.copy(Path(question.genesis).with_name("receipt.json"), user.folder)

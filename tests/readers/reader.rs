@@ -77,9 +77,9 @@ async fn read(client: &Client, question: &Question) -> Result<Value, Box<dyn Err
             ));
         }
         "ending" => {
-            let Transaction::Instruct(sale) = &envelope.content().entries[3].transaction else {
-                return Err("the envelope has no instruction".into());
-            };
+            let mut entries = envelope.content().entries.iter();
+            let side = entries.find_map(|entry| entry.transaction.instruction());
+            let (sale, _) = side.ok_or("the envelope has no instruction")?;
             client.ending(sale, within).await?.proof
         }
         "notices" => client.notices(PartyId(0), question.notice).next(within).await?.proof,

@@ -16,4 +16,4 @@ PAGE_SIZE = 4 << 20
 MAX_PAGE_BYTES = PAGE_SIZE + MAX_BLOCK_BYTES + MAX_PART_BYTES
 
 # The last protocol version whose transactions, outcomes and ends this package can decode.
-NEWEST_PROTOCOL = 2
+NEWEST_PROTOCOL = 3
