@@ -89,6 +89,16 @@ class Desk:
         """By account and asset."""
         self.send([t.Transfer(BANK, *place, it) for place, it in amounts.items() if it], 0)
 
+    def book_soon(self, *terms: int) -> None:
+        """A ``Book`` without its date, which is the earliest that the ledger takes."""
+        for seconds in 2, 8, 32:
+            booking = t.Book(*terms, in_seconds(seconds))
+            envelope = self.client.sign([booking], [t.SecretKey.development(VENUE)])
+            [outcome] = self.client.submit(envelope, timeout=PATIENCE).outcomes
+            if outcome != t.Outcome.NET_CLOSED:
+                break
+        assert outcome == t.Outcome.MATCHED
+
     def holdings(self, account: int) -> dict[int, int]:
         return {it.asset: it.amount for it in self.client.account(account).account.holdings}
 

@@ -6,7 +6,7 @@ from dataclasses import astuple
 import pytest
 
 import tallyrun as t
-from desk import VENUE, in_seconds, open_desk
+from desk import VENUE, open_desk
 from devnet import eventually
 from exports import snapshot, take_back_to_format_11, take_snapshots_often
 from readers import Postgres, ask
@@ -87,9 +87,9 @@ def test_lines_are_the_ledgers_through_a_margin_call_and_a_close_out(desk, postg
     trades = [
         t.Book(late, HOUSE, SHARE, 10, t.CASH, 1, desk.date),
         t.Book(HOUSE, DEBTOR, SHARE, 4, t.CASH, 1, desk.date),
-        t.Book(HOUSE, late, UNPRICED, 3, t.CASH, 6, in_seconds(2)),
     ]
     desk.send(trades, VENUE)
+    desk.book_soon(HOUSE, late, UNPRICED, 3, t.CASH, 6)
     check()
     begin_more_from_a_snapshot()
     for books, _ in exports:
@@ -123,7 +123,7 @@ def test_a_close_out_that_is_over_within_one_run_takes_only_the_old_lines(desk, 
     desk.send([t.SetLine(HOUSE, DEBTOR, 100), t.SetLine(DEBTOR, HOUSE, 2**100)], HOUSE, DEBTOR)
     post(desk, DEBTOR)
     desk.send([t.Pledge(DEBTOR, HOUSE, t.CASH, 9)], DEBTOR)
-    desk.send([t.Book(DEBTOR, HOUSE, SHARE, 1, t.CASH, 1, in_seconds(2))], VENUE)
+    desk.book_soon(DEBTOR, HOUSE, SHARE, 1, t.CASH, 1)
     [due] = eventually(lambda: desk.owed(due=True))
     desk.run(f"govern close-out --defaulter {DEBTOR} --survivor {HOUSE}")
     desk.send([t.Release(DEBTOR, HOUSE, t.CASH, 9, HOUSE)], HOUSE)

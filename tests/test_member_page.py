@@ -141,7 +141,7 @@ def test_lines_show_their_cover_through_a_margin_call_and_a_close_out(tmp_path, 
         post(1, 10_000)
         desk.send([t.SetLine(1, 2, 1_000), t.SetLine(1, 3, 0)], 1)
         desk.send([t.Pledge(2, 1, t.CASH, 5_00)], 2)
-        desk.send([t.Book(1, 2, 5, 10, t.CASH, 100_00, in_seconds(2))], VENUE)
+        desk.book_soon(1, 2, 5, 10, t.CASH, 100_00)
         page.goto(f"{desk.network.urls[0]}/member.html?member=2")
         covered = r"^member-1member-21\.00 USD5\.00 USD0\.00 USD6\.00 USDcovered$"
         expect(rows(page, "lines")).to_have_text([re.compile(covered)])
