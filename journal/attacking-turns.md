@@ -49,3 +49,11 @@ Faults are dealt from a shuffled deck, so each kind occurs with every seed. The 
 | The tool takes a head of any age | A paid row was called failed |
 
 The first draft missed the third. Its liar kept one old answer for each page, which the client's own height refused. The liar now keeps all answers of the last 30 s, and one step puts back the very journal that such a head fits.
+
+The test passed 24 times of 24, four at once on four cores. Four of those runs had other seeds.
+
+## The last run from outside
+
+With the fresh seed 365935211, `java --churn` and `bulk_again` were clean, and the judge caught all planted faults. `turns --churn` reported one refusal, `work_quota`, of an envelope that then committed with that same outcome.
+All four validators had lost power a second into that call, so one had probably taken it before. P5 allows that, and it is [O47](bugs/o47-a-true-refusal-of-a-stopped-payer.md). With that fix the same record is clean.
+O47's excuse could be narrower: it asks for a `last_failure`, which a refusal has anyway, and not for a fault during the call.
