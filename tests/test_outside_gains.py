@@ -1,31 +1,51 @@
 """The check from outside sees a gain that is paid before a loss."""
 
 from collections import Counter
+from dataclasses import dataclass
 
 from outside.gains import HOUSE, Gains
 
-MEMBERS = [13, 14]
+PAIR = frozenset([13, 14])
 
 
-def change(what, name, cash):
-    """Of a bare payment, which is the member's loss if `cash` is above 0."""
-    net = {"id": name, "accounts": [HOUSE, 414], "members": MEMBERS, "quantity": 0, "cash": cash}
-    return 0, what, net, not cash
+@dataclass
+class Net:
+    """What the judge needs of a net between the house and one member."""
+
+    settle_at: int
+    fell_due_at: int
+    is_net: bool = True
+
+    def __post_init__(self):
+        self.due, self.owed = {"h": self.fell_due_at}, {(HOUSE, 0): 0}
+
+    def members(self):
+        return PAIR
 
 
-def objections(*blocks):
-    gains = Gains(Counter())
-    return [bool(gains.above_their_ceilings(*it)) for it in enumerate(blocks, 1)]
+def left_out(nets, ended, in_part=(), has_a_line=False):
+    gains = Gains(nets, Counter())
+    gains.secured.update([PAIR] * has_a_line)
+    return sorted(gains.left_out([*ended, *in_part], {PAIR: nets.keys() - ended}))
 
 
 def test_a_loss_that_is_paid_makes_no_room_for_a_new_debt():
-    date = [change("due", "loss", 5000), change("due", "fail", 1000), change("due", "gain", -1000)]
-    paid = [[change("settled", name, 0)] for name in ("loss", "gain")]
-    assert objections(date, *paid) == [False, False, True]
+    date = {name: Net(1, 1) for name in ("loss", "fail", "gain")}
+    assert left_out(date, {"loss", "gain"}) == ["fail"]
+    assert left_out(date, {"loss", "gain"}, in_part=["fail"]) == ["fail"]
+    assert left_out(date, {"loss", "gain", "fail"}) == []
 
 
 def test_a_plan_may_miss_only_a_loss_that_fell_due_after_its_legs():
-    gain, loss = [change("due", "gain", -1000)], [change("due", "loss", 1000)]
-    paid = [change("settled", "gain", 0)]
-    assert not any(objections(gain, loss, paid))
-    assert objections(loss, gain, paid)[-1]
+    assert left_out({"gain": Net(1, 1), "loss": Net(2, 2)}, {"gain"}) == []
+    assert left_out({"gain": Net(2, 2), "loss": Net(1, 1)}, {"gain"}) == ["loss"]
+    assert left_out({"gain": Net(1, 1), "loss": Net(2, 1)}, {"gain"}) == ["loss"]
+
+
+def test_a_plan_must_wait_for_all_of_its_date():
+    assert left_out({"gain": Net(1, 1), "loss": Net(1, 2)}, {"gain"}) == ["loss"]
+
+
+def test_neither_a_trades_own_obligation_nor_a_net_on_a_line_is_tied():
+    assert left_out({"gain": Net(1, 1), "trade": Net(1, 1, is_net=False)}, {"gain"}) == []
+    assert left_out({"gain": Net(1, 1), "loss": Net(1, 1)}, {"gain"}, has_a_line=True) == []
