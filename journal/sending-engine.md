@@ -41,9 +41,9 @@ The aim was that the engine and what is left of `bulk` have no more lines than `
 
 | | 0.4.1 | Now |
 |---|---|---|
-| Bulk files | 2,973 | 3,206 |
+| Bulk files | 2,973 | 3,313 |
 | Folders | 3,051 | 3,352 |
 | The engine | | 2,488 |
 
-- **Nothing of protocol 2 could go yet.** 0.5.0 runs under it, and begun files end in it. So plain envelopes, their expiry and the local comparison of files stay beside the turns, and so does the folders' survey. Only the repair of half groups, and signing without checks, are gone.
+- **Nothing of protocol 2 could go yet.** 0.5.0 runs under it, and begun files end in it. So plain envelopes, their expiry and the local comparison of files stay beside the turns, and so does the folders' survey. Only signing without checks is gone. We deleted the repair of half groups too, and put it back, since a file that 0.3.0 had begun no longer finished.
 - **Most of the rest is new to users:** the outbox, recovery with its command, the naming of a file's series, the `file` row, `to_member` and the spreadsheet's ids. The outbox replaces code in Java and in every gateway, which this count leaves out.

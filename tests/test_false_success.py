@@ -9,6 +9,7 @@ import pytest
 import tallyrun as t
 from devnet import TALLYRUN, Devnet
 from false_api import false_api, in_the_first_epoch
+from lying_relay import ask
 from retired_quorum import statement_of_expiry
 from tallyrun._codec import encode
 from tallyrun._hashing import digest
@@ -59,7 +60,8 @@ def test_two_bulk_files_do_not_share_their_results(network):
     assert "settled" in (network.folder / "pay.results.csv").read_text()
 
 
-def test_a_file_that_is_partly_paid_is_not_called_expired(hasty_network):
+@pytest.mark.parametrize("first_protocol", [2, 3])
+def test_a_file_that_is_partly_paid_is_not_called_expired(hasty_network, first_protocol):
     """The second run meets an API that orders nothing, and states the expiry as its validator."""
     network = hasty_network
     row, file = "transfer,100,101,USD,1\n", network.folder / "day.csv"
@@ -73,7 +75,8 @@ def test_a_file_that_is_partly_paid_is_not_called_expired(hasty_network):
 
     def expire(path, _):
         if "/envelopes" not in path:
-            return 404, b""
+            # A turn is signed only once the head is proven.
+            return ask(network.urls[0] + path) if first_protocol == 3 else (404, b"")
         events = map(json.loads, journal.read_text().splitlines())
         *_, last = (
             t.Envelope.parse(bytes.fromhex(it["signed"])) for it in events if "signed" in it

@@ -221,7 +221,9 @@ def test_a_begun_file_pays_for_no_delivery_that_stays_pending(desk, other_side):
     begun = {"begun": {"network": network, "file": file}}
     (desk.network.folder / "half.csv.journal").write_text(json.dumps(begun) + "\n")
     desk.fund({(payer, t.CASH): 1_00})
-    for options in "", "--again":
-        assert "rows 1 to 2: a linked group ties" in desk.run(f"submit half.csv {options}", [6])
-    assert desk.holdings(payer) == {t.CASH: 1_00}
-    assert not signed(desk.network.folder / "half.csv.journal")
+    status = {"matches": 0, "differs": 3}.get(other_side, 6)
+    desk.run("submit half.csv", [status])
+    assert desk.holdings(payer) == ({122: 3} if other_side == "matches" else {t.CASH: 1_00})
+    before = signed(desk.network.folder / "half.csv.journal")
+    desk.run("submit half.csv --again", [status])
+    assert signed(desk.network.folder / "half.csv.journal") == before

@@ -30,9 +30,10 @@ pytestmark = pytest.mark.anyio
 
 
 @pytest.fixture(scope="module")
-def network(tmp_path_factory):
+def network(request, tmp_path_factory):
     """Its first epoch has ended."""
-    with Devnet(tmp_path_factory.mktemp("network"), "--accounts", "300") as network:
+    protocol = ["--protocol", str(request.param)] if hasattr(request, "param") else []
+    with Devnet(tmp_path_factory.mktemp("network"), "--accounts", "300", *protocol) as network:
         parameters = network.genesis.parameters
         parameters = replace(parameters, max_skew_ms=parameters.max_skew_ms - 1)
         decision = t.Propose(t.Reconfigure(t.SetParameters(parameters)))
@@ -40,6 +41,10 @@ def network(tmp_path_factory):
             client.submit(client.sign([decision], [GOVERNOR]), timeout=PATIENCE)
         eventually(lambda: all(network.get(nth, "/v1/status")["epoch"] for nth in range(4)))
         yield network
+
+
+def under_protocols(*versions: int):
+    return pytest.mark.parametrize("network", versions, indirect=True)
 
 
 def now_ms() -> int:
@@ -52,11 +57,15 @@ async def the_change(network: Devnet) -> t.EpochChange:
         return client.verifier.changes[0]
 
 
-def certified_absence(genesis: t.Genesis, path: str, time_ms: int, signers: range) -> bytes:
-    """A read of an account that does not exist, in the first epoch."""
+def certified_absence(
+    genesis: t.Genesis, path: str, time_ms: int, signers: range, after: Checkpoint | None = None
+) -> bytes:
+    """A read of an account that does not exist, in the first epoch or ``after`` its end."""
     summary = StateSummary(0, ZERO, ZERO, ZERO, ZERO)
     root = digest("state", encode(summary))
     checkpoint = Checkpoint(1, ZERO, time_ms, 0, ZERO, root, ZERO, ZERO, 0, ZERO, False, None)
+    if after:
+        checkpoint = replace(checkpoint, height=after.height + 1, epoch=1, opened_by=after.id)
     proof = CheckpointProof((), certify(genesis, checkpoint, signers))
     account = int(re.search(r"/accounts/(\d+)", path)[1])
     return bytes(t.CertifiedAccount(account, None, (), Path(0, ()), summary, proof))
@@ -155,6 +164,7 @@ async def settled_and_expired(network: Devnet) -> t.Envelope:
     return envelope
 
 
+@under_protocols(2, 3)
 async def test_a_bulk_file_that_goes_on_elsewhere_does_not_believe_keys_that_it_saw_retire(
     network, tmp_path
 ):
@@ -172,6 +182,9 @@ async def test_a_bulk_file_that_goes_on_elsewhere_does_not_believe_keys_that_it_
     # The journal becomes that of a run which was killed while `settled` was on its way.
     assert submit(network.folder, "first") == 0
     events = [json.loads(line) for line in journal.read_text().splitlines()]
+    if network.genesis.protocol >= 3:
+        [turn] = (event["signed"] for event in events if "signed" in event)
+        settled = t.Envelope.parse(bytes.fromhex(turn))
     events = [{"signed": bytes(settled).hex()} if "signed" in it else it for it in events]
     journal.write_text("".join(f"{json.dumps(it)}\n" for it in events if "certified" not in it))
 
@@ -196,10 +209,10 @@ async def test_a_bulk_file_that_goes_on_elsewhere_does_not_believe_keys_that_it_
     assert settled.id.hex() in (tmp_path / "day.results.csv").read_text()
 
 
-def write_journal(network: Devnet, file: os.PathLike, event: dict) -> None:
+def write_journal(network: Devnet, file: os.PathLike, *events: dict) -> None:
     with open(file, "rb") as rows, open(f"{file}.journal", "w") as journal:
         begun = {"network": network.genesis.network, "file": digest("bulk-file", rows.read())}
-        for line in {"begun": begun}, event:
+        for line in {"begun": begun}, *events:
             print(json.dumps(line, default=bytes.hex), file=journal)
 
 
@@ -246,10 +259,11 @@ async def test_a_bulk_file_keeps_an_end_that_was_learnt_just_before_a_kill(netwo
     assert sent <= {b"", bytes(settled)} and journal.read_text().count('"signed"') == 1
 
 
+@under_protocols(2, 3)
 def test_nobody_is_told_to_trust_the_end_that_a_deceived_run_left_in_a_journal(network, tmp_path):
     false = RetiredQuorum(network.genesis, asyncio.run(the_change(network))).false_changes()[0]
     file, journal = tmp_path / "day.csv", tmp_path / "day.csv.journal"
-    file.write_text("kind,from,to,asset,quantity\ntransfer,100,101,id:0,777\n")
+    file.write_text("kind,from,to,asset,quantity\ntransfer,100,101,id:0,771\n")
     write_journal(network, file, {"ended": false.certificate.checkpoint.id.hex()})
     command = [TALLYRUN, "submit", file, "--network", network.folder]
     environment = {"XDG_STATE_HOME": str(tmp_path)}
@@ -258,10 +272,11 @@ def test_nobody_is_told_to_trust_the_end_that_a_deceived_run_left_in_a_journal(n
     assert "`tallyrun epoch`" in done.stdout and "--trust" not in done.stdout
 
 
+@under_protocols(2, 3)
 def test_a_bulk_file_is_not_called_done_on_the_word_of_a_deceived_run(network, tmp_path):
     false = RetiredQuorum(network.genesis, asyncio.run(the_change(network))).false_changes()[0]
     file = tmp_path / "day.csv"
-    file.write_text("kind,from,to,asset,quantity\ntransfer,100,101,id:0,777\n")
+    file.write_text("kind,from,to,asset,quantity\ntransfer,100,101,id:0,772\n")
     command = [TALLYRUN, "submit", file, "--network", network.folder, f"--timeout={PATIENCE}s"]
     environment = {"XDG_STATE_HOME": str(tmp_path)}
     assert [subprocess.call(command, env=environment) for _ in range(2)] == [0, 0]
@@ -270,6 +285,14 @@ def test_a_bulk_file_is_not_called_done_on_the_word_of_a_deceived_run(network, t
     assert subprocess.call(command, env=environment) == 6
 
 
+def falsely_settled(network: Devnet, end: Checkpoint, result: EnvelopeResult) -> t.Certified:
+    root = tree_root(t.CertifiedBlock((encode(result),), (), (), None).leaves)
+    false = replace(end, results_root=root, time=now_ms(), ending=False, next_epoch=None)
+    proof = CheckpointProof((), certify(network.genesis, false, range(3)))
+    return t.Certified(result, Path(0, ()), proof)
+
+
+@under_protocols(2)
 def test_a_bulk_file_repeats_no_result_that_only_retired_keys_vouch_for(network, tmp_path, capfd):
     """They show a new home no end of an epoch at all, and call a row settled that nobody paid."""
     end = asyncio.run(the_change(network)).certificate.checkpoint
@@ -277,13 +300,12 @@ def test_a_bulk_file_repeats_no_result_that_only_retired_keys_vouch_for(network,
     file.write_text("kind,from,to,asset,quantity\ntransfer,100,101,id:0,777\n")
 
     def lie(path: str, body: bytes) -> tuple[int, bytes]:
+        if "/accounts/" in path:
+            return 200, certified_absence(network.genesis, path, now_ms(), range(3))
         if "/envelopes" not in path or not body:
             return 404, b""
         result = EnvelopeResult(t.Envelope.parse(body).id, 0, (t.Outcome.SETTLED,), (), ())
-        root = tree_root(t.CertifiedBlock((encode(result),), (), (), None).leaves)
-        false = replace(end, results_root=root, time=now_ms(), ending=False, next_epoch=None)
-        proof = CheckpointProof((), certify(network.genesis, false, range(3)))
-        return 200, encode(t.Certified(result, Path(0, ()), proof), Fate)
+        return 200, encode(falsely_settled(network, end, result), Fate)
 
     def submit(listing: os.PathLike, home: str) -> int:
         command = [TALLYRUN, "submit", file, "--network", listing, f"--timeout={PATIENCE}s"]
@@ -312,9 +334,9 @@ def test_a_bulk_file_repeats_no_result_that_only_retired_keys_vouch_for(network,
 
     # With a second row to pay, the deceived home learns of the end after it has checked the first.
     events = map(json.loads, (tmp_path / "day.csv.journal").read_text().splitlines())
-    [false_result] = (it for it in events if "certified" in it)
+    signed, false_result = (it for it in events if "signed" in it or "certified" in it)
     file.write_text(file.read_text() + "transfer,100,101,id:0,778\n")
-    write_journal(network, file, false_result)
+    write_journal(network, file, signed, false_result)
     with false_api(all_but_assets) as url:
         for validator in listing["validators"]:
             validator["api"] = url
@@ -344,6 +366,46 @@ def test_a_bulk_file_keeps_its_true_results_when_their_epoch_has_ended(tmp_path)
     assert results.read_text() == first and ",settled," in first
 
 
+@under_protocols(3)
+def test_a_turn_counts_only_by_keys_that_have_not_retired(network, tmp_path):
+    """The journals are those of deceived runs: one has a false result, and one a false end."""
+    true = asyncio.run(the_change(network))
+    file, journal = tmp_path / "day.csv", tmp_path / "day.csv.journal"
+    file.write_text("kind,from,to,asset,quantity\ntransfer,100,101,id:0,773\n")
+
+    def submit(*events: dict) -> subprocess.CompletedProcess:
+        write_journal(network, file, *events)
+        command = [TALLYRUN, "submit", file, "--network", network.folder, f"--timeout={PATIENCE}s"]
+        environment = {"XDG_STATE_HOME": str(tmp_path)}
+        return subprocess.run(command, env=environment, capture_output=True, text=True)
+
+    def recorded() -> dict:
+        lines = map(json.loads, journal.read_text().splitlines())
+        return {kind: line for line in lines for kind in line}
+
+    assert submit().returncode == 0
+    certified = recorded()["certified"]
+    file.write_text(file.read_text().replace("773", "774"))
+    false = RetiredQuorum(network.genesis, true).false_changes()[0].certificate.checkpoint
+    ended = {"ended": false.id.hex()}
+    assert submit(ended).returncode == 6
+    begun = [recorded()[kind] for kind in ("marked", "joined")]
+    transactions = t.Turn(0, begun[1]["joined"]["name"]), PAYMENT
+    entries = [t.Entry("", False, transaction) for transaction in transactions]
+    turn = t.Envelope.sign(network.genesis.network, now_ms() + 86_400_000, 1, entries, [MEMBER])
+    signed = {"signed": bytes(turn).hex()}
+
+    certified["certified"]["result"]["envelope"] = turn.id.hex()
+    done = submit(*begun, signed, certified)
+    assert done.returncode == 6 and done.stdout.startswith("1 row: 1 unknown"), done
+    assert "from an earlier run" not in done.stdout
+
+    done = submit(ended, *begun, signed)
+    assert done.returncode == 6 and journal.read_text().count('"signed"') == 1
+    assert f"until block time {turn.content.expiry} " in done.stdout, done
+
+
+@under_protocols(2)
 def test_a_bulk_file_that_cannot_go_on_says_how_long_its_envelopes_can_settle(network, tmp_path):
     """The guide's last two steps, after a false epoch whose clock is a day ahead."""
     true = asyncio.run(the_change(network))
@@ -354,6 +416,9 @@ def test_a_bulk_file_that_cannot_go_on_says_how_long_its_envelopes_can_settle(ne
     def lie(path: str, _: bytes) -> tuple[int, bytes]:
         if "/epochs" in path:
             return 200, encode((false,) if "after=0" in path else (), Changes)
+        if "/accounts/" in path:
+            time_ms = now_ms() + record.clock_ahead_ms
+            return 200, certified_absence(network.genesis, path, time_ms, range(3), last)
         return 404, b""
 
     def run(*words: object, folder=network.folder) -> subprocess.CompletedProcess:

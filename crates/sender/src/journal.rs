@@ -16,9 +16,9 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::Value;
+use tallyrun_client::locks::Mutex;
 use tallyrun_protocol::{
     CertifiedResult, CheckpointProof, Digest, Envelope, Epochs, ExpiryStatement, Height,
 };

@@ -11,6 +11,7 @@ use tallyrun_sender::{Journal, Subject};
 
 use super::{
     fates::Fates,
+    halves::Halves,
     journal,
     repeats::{self, Beginning},
     rows::{Reading, Summary},
@@ -40,7 +41,8 @@ pub(super) struct BulkFile {
     pub digest: Digest,
     pub spool: Spool,
     pub premises: Premises,
-    /// The groups that an earlier release has let pass, and that are not safe to sign.
+    pub halves: Halves,
+    /// The groups with a date in seconds, which an earlier release has let pass.
     pub unsignable: Vec<Broken>,
     /// That of its `file` row.
     pub reference: Option<Reference>,
@@ -66,15 +68,18 @@ impl BulkFile {
         let read = async |assets: &Assets| {
             let mut spool = Spool::beside(path)?;
             let mut premises = Premises::default();
+            let mut halves = Halves::default();
             copy.rewind()?;
             let reading = Reading { path, assets, totals, ignored, is_new };
             let summary = reading.read(&mut copy, |entry, written| {
                 premises.add(entry, written);
+                halves.add(entry);
                 spool.push(entry)
             })?;
-            Ok((spool, premises, summary))
+            Ok((spool, premises, halves, summary))
         };
-        let (assets, (mut spool, premises, summary)) = Assets::naming(session, read).await?;
+        let (assets, (mut spool, premises, halves, summary)) =
+            Assets::naming(session, read).await?;
         let Summary { reference, unsignable, receivers } = summary;
         let is_counted = reference.is_some() || totals.rows.is_some();
         ensure!(is_counted || !is_new || !needs_count(session), "{} {UNCOUNTED}", path.display());
@@ -89,6 +94,7 @@ impl BulkFile {
             digest,
             spool,
             premises,
+            halves,
             unsignable,
             reference,
             is_counted,

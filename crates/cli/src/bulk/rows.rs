@@ -102,7 +102,7 @@ impl Reading<'_> {
                 open = group;
             } else if self.is_new {
                 group.rules.finish().context("linked")?;
-            } else if let Some(flaw) = group.flaw.or(group.rules.finish().err().map(Into::into)) {
+            } else if let Some(flaw) = group.flaw {
                 let group = rows - group.rows..rows;
                 let error = flaw.context(format!("rows {} to {rows}", group.start + 1));
                 unsignable.push(Broken { group, error });
