@@ -8,6 +8,6 @@ The client gave `Unknown`, with that refusal and the lost request. The payment s
 **Cause.** The check's own. A refusal of the envelope itself is given as the reason whoever else may have it ([O12](o12-refusal-beside-a-lost-lead.md)), and P5 says that it proves nothing.
 The rule never met that case while the timed calls left out the six payers that the governor stops.
 
-**Fix.** The rule spares a refusal only if its code is `work_quota` or `suspended`, the client also reports a failed request, and the serial ledger has that payer stopped during the call.
+**Fix.** The rule spares a refusal only if its code is `work_quota` or `suspended`, the client also reports a failed request, a validator was killed, paused or cut off during the call, and the serial ledger has that payer stopped during the call.
 
 **Test.** The record of that run is clean with the fix. The two plants for this rule have neither code.
