@@ -150,6 +150,7 @@ does not have was measured on one of those.
 | [The figures up to 0.3.0](figures-until-0.3.md) | Three versions on separate machines and on one, with each kind of liar. |
 | [The figures of 0.4.0](figures-0.4.md) | Timings on one machine, run by run, and in turns with earlier versions. |
 | [0.4.0 on separate machines](separate-machines.md) | The questions that one machine could not answer, and every run. |
+| [Where the time goes](where-the-time-goes.md) | At full size the wait is two to three times the limit, and the largest loss comes before a request is in a block. |
 | [Long runs of the tests](past-test-runs.md) | Which seeds ran, what caught each weakened rule, and the first version's bugs. |
 | [The baseline](baseline.md) | Comparing with the first working commit showed that thread priorities had made things worse. |
 
