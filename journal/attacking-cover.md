@@ -41,8 +41,12 @@ The judge of the invariant shares nothing with either. It catches the control `s
 
 The old judge of the settler worked out the settler's own prices. It now demands that a set has all due nets of a pair without a line. That leaves no gain to pay first, so it is stricter.
 
+After the fixes, commit `d550d11f` ran with the fresh seed 565758645 and all rules: `clearing`, `deltas --clearing`, `cover`, `quotas --clearing --cover`, `suspensions --clearing --cover --churn` and `advices --cover`.
+All were clean, with 347,177 transactions replayed and 723 faults. The judge objected to `sabotage_cover`, and caught all 21 planted faults.
+
 ## Not tried
 
 - Blocks that are full of the new kinds, on real validators. `tallyrun-lab costs` times them in one process.
 - The limits of 1,024 lines, 16,384 prices and 128 pledges, and the renewal of an obligation, in the check from outside. Its runs have 100 members and last a minute or two.
 - The settler on a line among more than four validators, and the member's page.
+- Random restarts, stale plans and false lists all at once, for pairs without a line. The unit test that did so went with the settler's own prices. `tests/test_clearing_settler.py` tries rivals, a pause and a false list one by one.
