@@ -46,12 +46,12 @@ class Broker:
         with self.drop_copy.open("a") as file:
             file.write(text)
 
-    def books(self):
+    def books(self, column="ending"):
         assert self.process.poll() is None
         with contextlib.suppress(sqlite3.OperationalError):
             books = sqlite3.connect(f"file:{self.folder}/books.db?mode=ro", uri=True)
             with contextlib.closing(books):
-                return sorted(books.execute("SELECT execution, ending FROM books"))
+                return sorted(books.execute(f"SELECT execution, {column} FROM books"))
         return []
 
 
@@ -98,6 +98,40 @@ def test_two_gateways_settle_each_execution_and_commission_once_whatever_they_lo
         # It runs after all that the gateways could send again.
         trade(1)
         check()
+
+
+def test_a_gateway_books_what_fails_and_takes_a_commission_only_for_what_has_settled(desk):
+    [account], until = desk.empty_accounts(US), in_seconds(3_600)
+    desk.fund({(account, t.CASH): 10_00})
+    before = desk.holdings(US)[t.CASH]
+    with contextlib.closing(Broker(desk, US)) as ours:
+        for execution, trade, date, commission in [
+            ("dear", "T1", until, "99"),
+            ("first", "T2", until, "0.25"),
+            ("late", "T3", in_seconds(-3_600), "0.5"),
+            ("repeat", "T2", until, "1"),
+            ("unmatched", "T4", until, "2"),
+        ]:
+            terms = f"55=S102|32=1|31=1|880={trade}|126={date}|12={commission}"
+            ours.executes(f"35=8|17={execution}|1={account}|54=1|375={THEM}|{terms}\n")
+        ours.restart()
+        eventually(lambda: len(desk.client.instructions(US)) == 3)
+        terms = THEM, t.Side.DELIVER, THEM, US, 102, 1, 1_00
+        sales = [t.Instruction(*terms, f"{trade}@{until}", until) for trade in ("T1", "T2")]
+        desk.send(sales, THEM)
+        desk.send([t.Cancellation(US, THEM, f"T4@{until}")], US)
+        eventually(lambda: len(ours.books()) == 5)
+        assert dict(ours.books()) == {
+            "dear": "Settled",
+            "first": "Settled",
+            "late": "Validity_Ended",
+            "repeat": "Duplicate_Instruction",
+            "unmatched": "Cancelled",
+        }
+        commissions = [row for row in ours.books("commission") if row[1]]
+        assert commissions == [("dear", "insufficient_cash"), ("first", "settled")]
+    desk.send([t.Transfer(0, 100, t.CASH, 1)], 0)
+    assert desk.holdings(US)[t.CASH] - before == COMMISSION
 
 
 @pytest.mark.anyio
