@@ -1,6 +1,11 @@
 //! A host's outbox: the sending engine's if it has a series, and otherwise [a file for each name](EnvelopeFiles).
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    io::ErrorKind,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::{FutureExt, future::BoxFuture};
 use serde::Deserialize;
@@ -102,8 +107,7 @@ impl Call {
         let Self { outbox, key, file, entries, encoded, signers, proof } = self;
         let outbox = host.objects.get::<Outbox>(outbox)?;
         let entries = encoded.map_or(Ok(entries), |encoded| encoded.decode())?;
-        let file =
-            file.filter(|file| outbox.engine.is_none() || !matches!(file.try_exists(), Ok(false)));
+        let file = file.filter(|file| outbox.engine.is_none() || may_exist(file));
         let Some(file) = file else {
             let engine =
                 outbox.engine.as_ref().ok_or(Error::invalid("it needs a series or a file"))?;
@@ -128,6 +132,11 @@ impl Call {
         }
         .boxed())
     }
+}
+
+/// A key can be too long for the name of a file, and was then never sent without a series.
+fn may_exist(file: &Path) -> bool {
+    file.try_exists().unwrap_or_else(|error| error.kind() != ErrorKind::InvalidFilename)
 }
 
 fn in_turn(

@@ -292,6 +292,11 @@ class ClientTest {
         var paid = (Verdict.Certified) payments.get(199).join();
         assertTrue(paid.created().isEmpty() && devnet.commandLineVerifies(paid.proof()));
         failure(IllegalArgumentException.class, outbox.send("P0", payment(191, 2)));
+        // Neither fits into the name of a file.
+        for (String name : List.of("k".repeat(255), "\u6e05".repeat(85))) {
+          assertInstanceOf(Verdict.Certified.class, outbox.send(name, payment(191, 10)).join());
+        }
+        failure(IllegalArgumentException.class, outbox.send("k".repeat(256), payment(191, 10)));
         if (each.equals(first)) {
           var before = outbox.send("before", payment(191, 1_000), key(91));
           assertInstanceOf(Verdict.Certified.class, before.join());
@@ -299,7 +304,7 @@ class ClientTest {
       }
     }
     assertEquals(2, accounts.size());
-    assertEquals(1_200, paidOutOf(client, 191));
+    assertEquals(1_220, paidOutOf(client, 191));
     assertThrows(IOException.class, () -> Outbox.open(first, client));
   }
 
