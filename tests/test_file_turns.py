@@ -106,6 +106,27 @@ def test_an_old_journal_stops_until_it_is_whole_and_calls_no_paid_row_unsent(des
     assert payroll.paid() == 40_000
 
 
+def test_a_row_that_was_linked_to_complete_a_half_group_is_still_the_files_own(desk, payroll):
+    payer, payee = payroll.payer, payroll.payee
+    file = payroll.folder / "half.csv"
+    file.write_text(
+        "kind,linked,member,account,counterparty,trade,valid_until,from,to,asset,quantity,cash\n"
+        f"deliver,true,1,{payer},2,HALF@{desk.date},{desk.date},,,id:101,5,0\n"
+        f"transfer,,,,,,,{payer},{payee},id:0,7,\n"
+        f"receive,,2,{payee},1,HALF@{desk.date},{desk.date},,,id:101,5,0\n"
+    )
+    desk.fund({(payer, 101): 5})
+    keys = f"{desk.key(1)} {desk.key(2)}"
+    begin(desk, file)
+    old = journal(file).read_bytes()
+    desk.run(f"submit {file} {keys}")
+    journal(file).write_bytes(old)
+    assert desk.json(f"recover {file}")["turns"] == 1
+    assert desk.json(f"submit {file} {keys}")["earlier"] == 3
+    assert results(file) == ["pending", "settled", "settled"]
+    assert desk.holdings(payee) == {t.CASH: 7, 101: 5}
+
+
 def test_rows_that_a_copy_has_sent_again_are_not_sent_a_third_time(desk, tmp_path):
     payroll = Payroll(desk, tmp_path, funds=3)
     file = payroll.write("day.csv", [1, 50, 2, 60, 700])

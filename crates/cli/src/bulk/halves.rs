@@ -69,6 +69,12 @@ impl Halves {
         };
         self.all.iter().filter(|half| is_due[half.rows.start]).map(link).collect()
     }
+
+    /// The rows that are linked to the next whenever they are signed, though the file does not say so.
+    pub(super) fn all_links(&self) -> BTreeSet<usize> {
+        let completed = self.all.iter().filter(|half| half.next_row_completes);
+        completed.map(|half| half.rows.end - 1).collect()
+    }
 }
 
 impl Group {

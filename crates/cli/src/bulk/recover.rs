@@ -162,7 +162,13 @@ async fn find_series(
 /// A note can say anything, so each entry must be the very row that it is said to be.
 fn check_rows(missing: &mut Missing, file: &mut BulkFile, fates: &Fates) -> Result<()> {
     let hash = |entry: &Entry| Digest::of("bulk-row", entry).0.first_chunk::<16>().copied();
-    let rows = file.spool.entries()?.map(|entry| Ok(hash(&entry?))).collect::<Result<Vec<_>>>()?;
+    let links = file.halves.all_links();
+    let mut rows = Vec::new();
+    for (row, entry) in file.spool.entries()?.enumerate() {
+        let mut entry = entry?;
+        entry.linked |= links.contains(&row);
+        rows.push(hash(&entry));
+    }
     let mut next = fates.next;
     let mut reached = fates.reached();
     for turn in missing.turns() {
