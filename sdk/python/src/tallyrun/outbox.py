@@ -28,7 +28,8 @@ class Receipt:
     height: int
     first_index: int
     is_repeat: bool
-    """Whether the key had been sent before this call."""
+    """Whether the key was known to have been sent when this call was taken up. Two copies that
+    send it at once can both get ``False``, though it runs once."""
 
 
 class Outbox:
