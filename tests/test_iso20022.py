@@ -418,7 +418,11 @@ def test_a_sender_and_a_writer_that_are_killed_at_random_do_everything_once(desk
     assert sorted(told) == sorted(quantities)
 
 
-def test_many_envelopes_in_doubt_are_each_replaced_in_its_place_once_it_has_expired(hasty_network):
+@pytest.mark.parametrize(("first_protocol", "in_doubt", "count"), [(2, 1, 4_000), (3, 4, 8_000)])
+def test_many_envelopes_in_doubt_are_each_replaced_in_its_place_once_it_has_expired(
+    hasty_network, in_doubt, count
+):
+    """Plain envelopes go one at a time, so under protocol 2 only one can be in doubt."""
     with t.BlockingClient(t.Client(hasty_network.genesis, hasty_network.urls)) as client:
         desk = Desk(hasty_network, client)
         desk.run("keys new stranger.key")
@@ -427,7 +431,7 @@ def test_many_envelopes_in_doubt_are_each_replaced_in_its_place_once_it_has_expi
         seller.names = "--names names.csv"
         # Some fail, so that a result in the wrong row would show.
         chance = random.Random(7)
-        meant = {f"S{it}": chance.choice(["pending", "too_far_ahead"]) for it in range(8_000)}
+        meant = {f"S{it}": chance.choice(["pending", "too_far_ahead"]) for it in range(count)}
         for name, result in meant.items():
             seller.instruct(
                 name, "DELI", buyer, 1, 9, day=NEXT_WEEK if result == "pending" else "2999-01-01"
@@ -440,16 +444,16 @@ def test_many_envelopes_in_doubt_are_each_replaced_in_its_place_once_it_has_expi
         journal = seller.inbox / ".journal"
         before = journal.read_bytes().count(b'{"noted"')
 
-        def once_four_are_signed() -> int:
-            eventually(lambda: journal.read_bytes().count(b'{"noted"') >= before + 4)
+        def once_all_are_signed() -> int:
+            eventually(lambda: journal.read_bytes().count(b'{"noted"') >= before + in_doubt)
             return 0
 
-        with overtaken(desk, "/v1/envelopes", once_four_are_signed) as network:
+        with overtaken(desk, "/v1/envelopes", once_all_are_signed) as network:
             seller.send(f"--key stranger.key {network}", status=6)
         with open(f"{seller.inbox}.results.csv") as file:
             rows = [row for row in csv.DictReader(file) if row["file"] != "S0.xml"]
         assert {row["result"] for row in rows} <= {"unknown", "unsent"}
-        assert len({row["envelope"] for row in rows if row["result"] == "unknown"}) >= 4
+        assert len({row["envelope"] for row in rows if row["result"] == "unknown"}) >= in_doubt
         horizon = in_seconds(8)
         eventually(lambda: client.account(0).proof.checkpoint.time > horizon)
         for _ in range(4):

@@ -19,8 +19,12 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from pathlib import Path
 
+import pytest
+
 import tallyrun as t
 from devnet import PATIENCE, ROOT, TALLYRUN, Devnet, eventually
+from false_api import false_api
+from lying_relay import ask
 from tallyrun._hashing import digest
 
 GOVERNOR = t.SecretKey(digest("development-governor", b""))
@@ -149,13 +153,29 @@ class Trial:
             days += 1
 
     def leave_an_envelope_to_expire(self, file: Path) -> None:
-        """A first run reaches nobody, and the next comes when its rows must be signed again."""
+        """A first run can only read, and the next comes when its rows must be signed again."""
+
+        def only_read(path: str, body: bytes) -> tuple[int, bytes]:
+            if "/envelopes" in path:
+                return 404, b""
+            with contextlib.suppress(OSError):
+                return ask(random.choice(self.network.urls) + path, body)
+            return 503, b""
+
         listing = json.loads((self.network.folder / "network.json").read_text())
-        for validator in listing["validators"]:
-            validator["api"] = "http://127.0.0.1:1"
-        (away := self.network.folder / f"{file.stem}.json").write_text(json.dumps(listing))
-        command = [TALLYRUN, "submit", file, "--network", away, "--timeout", "100ms"]
-        assert subprocess.run(command, env=self.environment, check=False).returncode == 6
+        away, journal = self.network.folder / f"{file.stem}.json", Path(f"{file}.journal")
+        command = [TALLYRUN, "submit", file, "--network", away, "--timeout", "3s"]
+
+        def has_signed() -> bool:
+            """Its reads fail while validators restart."""
+            assert subprocess.run(command, env=self.environment, check=False).returncode == 6
+            return journal.exists() and '{"signed"' in journal.read_text()
+
+        with false_api(only_read) as url:
+            for validator in listing["validators"]:
+                validator["api"] = url
+            away.write_text(json.dumps(listing))
+            assert eventually(has_signed)
         time.sleep(60)
 
     def pay_from_outboxes(self, payer: int, rows: int = 8) -> None:
@@ -179,11 +199,14 @@ class Trial:
             self.count("outbox rows signed again", len(envelopes) - rows)
 
 
-def test_payers_that_are_killed_pay_each_row_once_and_leave_no_untrue_results(tmp_path, request):
+@pytest.mark.parametrize("protocol", [2, 3])
+def test_payers_that_are_killed_pay_each_row_once_and_leave_no_untrue_results(
+    tmp_path, request, protocol
+):
     subprocess.run(["javac", "-cp", JARS, "-d", tmp_path, ROOT / "tests/Payer.java"], check=True)
     kills = request.config.getoption("--kills")
     with (
-        Devnet(tmp_path / "network", "--accounts", "2000") as network,
+        Devnet(tmp_path / "network", "--accounts", "2000", "--protocol", str(protocol)) as network,
         ThreadPoolExecutor(8) as pool,
     ):
         trial = Trial(network, tmp_path, kills)

@@ -110,9 +110,10 @@ def test_validators_upgrade_in_turn_under_load_and_each_mixed_quorum_settles(
                 network.start(validator)
                 network.wait_until_healthy(validator)
             wait_for_a_new_result()
+            # The other case settles its old obligation under the old protocol.
             if release == "0.4.1":
                 go_back_and_forth(desk, old, wait_for_a_new_result)
-            raise_the_protocol(desk)
+                raise_the_protocol(desk)
             wait_for_a_new_result()
         finally:
             done.set()
@@ -122,6 +123,7 @@ def test_validators_upgrade_in_turn_under_load_and_each_mixed_quorum_settles(
         assert [desk.owed(member) for member in (1, 3)] == owed
         assert desk.holdings(payee) == {t.CASH: 10 * len(results)}
         assert [it.trades for it in desk.owed(8)] == [10 * len(results)]
+        assert network.get(0, "/v1/status")["protocol"] == (3 if release == "0.4.1" else 2)
         [closing] = desk.send([t.Settle((t.Leg(due.id),)), late_side(desk, 2)], VENUE, 2)
         assert closing.outcomes == (t.Outcome.SETTLED, t.Outcome.MATCHED)
         assert [desk.holdings(it) for it in (seller, buyer)] == [{t.CASH: 100_000}, {SHARE: 100}]

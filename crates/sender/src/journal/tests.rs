@@ -125,12 +125,22 @@ fn a_group_never_gets_the_signature_of_anothers_signer() {
 }
 
 #[test]
-fn the_fullest_turn_has_room_for_the_most_signers() {
+fn the_fullest_turn_splits_no_group_and_has_room_for_the_most_signers() {
     let (from, to, asset) = (AccountId(u64::MAX), AccountId(u64::MAX - 1), AssetId(u64::MAX));
     let transaction = Transaction::Trade { from, to, asset, quantity: !0, cash: !0 };
     let entry = Entry::new(transaction).with_reference(u64::MAX.into());
+    let single = || Group { entries: vec![entry.clone()], ..Group::default() };
     let mut draft = Draft::new(&[7; 300]);
-    while draft.add(Group { entries: vec![entry.clone()], ..Group::default() }).is_none() {}
+    while draft.add(single()).is_none() {}
+
+    let most = draft.entries.len();
+    let mut nearly_full = Draft::new(&[7; 300]);
+    (1..most).for_each(|_| assert!(nearly_full.add(single()).is_none()));
+    let pair = vec![Entry { linked: true, ..entry.clone() }, entry.clone()];
+    let returned = nearly_full.add(Group { entries: pair.clone(), ..Group::default() });
+    assert_eq!(returned.map(|group| group.entries), Some(pair));
+    assert_eq!(nearly_full.entries.len(), most - 1);
+
     draft.make_turn(&series(), Digest::ZERO);
     let parties = (0..Envelope::MAX_SIGNERS as u64).map(PartyId);
     let keys = Vec::from_iter(parties.map(development::party_key));
