@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use tallyrun_client::{AgreementError, Client, Config};
 use tallyrun_protocol::{
-    AccountId, AssetId, CertifiedAccount, Digest, DuePlace, Genesis, Height, Mark, Obligation,
-    Obligor, PartyId, Reference, Timestamp, ValidatorId,
+    AccountId, AssetId, CertifiedAccount, Digest, DuePlace, Genesis, Height, Line, Mark,
+    Obligation, Obligor, PartyId, Reference, Timestamp, ValidatorId,
     api::{ListedObligation, PendingSide, Status, Whose},
     codec, development,
 };
@@ -49,6 +49,8 @@ fn hosts_on_a_line(
         } else if path.starts_with("/v1/accounts") {
             let proof = chain.blocks[height as usize - 1].proof.clone();
             Answer::of(&CertifiedAccount { proof, ..chain.account(AccountId(0)) })
+        } else if path.starts_with("/v1/lines") {
+            Answer::List(Height(height), codec::encode(&Vec::<Line>::new()))
         } else {
             list(host, path).map_or(Answer::Never, |body| Answer::List(Height(height), body))
         }
