@@ -47,7 +47,10 @@ def take_back_to_format_11(database: str) -> None:
     undo = """
         ALTER TABLE progress DROP block_time CASCADE;
         DROP TABLE turns;
-        DROP TABLE creditors, prices, close_outs, written_lines, written_pledges, owners CASCADE;
+        DROP TABLE creditors, prices, written_lines, owners CASCADE;
+        CREATE SCHEMA left_over;
+        ALTER TABLE close_outs SET SCHEMA left_over;
+        ALTER TABLE written_pledges SET SCHEMA left_over;
         ALTER TABLE accounts DROP needs_consent CASCADE;
         ALTER TABLE written_dated_instructions DROP withheld CASCADE;
         ALTER TABLE written_obligations RENAME low_withheld TO low_left_over;

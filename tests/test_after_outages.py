@@ -57,9 +57,10 @@ def test_a_height_in_a_gap_is_said_to_be_missing_here_and_is_served_once_it_is_f
         eventually(lambda: refusal(network, 0) is None)
 
 
+@pytest.mark.benchmark
 @pytest.mark.anyio
 async def test_proofs_of_expiry_come_while_epochs_keep_ending(tmp_path):
-    """Epochs are counted, and not seconds."""
+    """Eight epochs are about ten seconds, so this needs idle cores."""
     environment = os.environ | {"XDG_STATE_HOME": str(tmp_path / "state")}
     with Devnet(tmp_path / "net", "--accounts", "1000", "--no-settler") as network:
         clients = [t.Client(network.genesis, network.urls, lifetime=3) for _ in range(48)]

@@ -12,7 +12,7 @@ use std::{
 };
 
 use tallyrun_protocol::{
-    Epoch, Outline,
+    Committee, Epoch, Outline,
     api::{
         Code, Fate, Problem,
         group::{MAX_ITEMS, Subject},
@@ -98,16 +98,24 @@ impl Backlog {
 }
 
 impl Item {
-    /// While the chain stands still, a backlog only grows, so it is asked about ever more rarely. A validator that
-    /// has stated the expiry is asked again only because it may have news of a later epoch. Once the client has that
-    /// news, the statement counts no more, and a new one is needed before that epoch ends too.
-    fn is_due_again(&self, validator: usize, pass: u64, latest: Epoch) -> bool {
-        let stride = match self.inquiry.epoch_of_statement(validator) {
-            Some(epoch) if epoch < latest => 1,
-            Some(_) => LONGEST_STRIDE,
-            None => (self.joined.elapsed().as_secs() / 2).next_power_of_two().min(LONGEST_STRIDE),
-        };
-        pass.is_multiple_of(stride)
+    fn is_due_again(&self, validator: usize, pass: u64, latest: &Committee) -> bool {
+        let stated = self.inquiry.epoch_of_statement(validator);
+        let is_in_sight = self.inquiry.statements() > latest.max_faulty();
+        pass.is_multiple_of(stride(stated, latest.epoch(), is_in_sight, self.joined.elapsed()))
+    }
+}
+
+/// In one of how many passes a validator is asked. `stated` is the epoch of its last statement of the expiry.
+///
+/// While the chain stands still, a backlog only grows, so it is asked about ever more rarely. But once an honest
+/// validator has stated the expiry, a quorum's statements must be had before the epoch ends. One that has given its
+/// own is asked again only because it may have news of a later epoch.
+fn stride(stated: Option<Epoch>, latest: Epoch, is_in_sight: bool, age: Duration) -> u64 {
+    match stated {
+        Some(epoch) if epoch < latest => 1,
+        Some(_) => LONGEST_STRIDE,
+        None if is_in_sight => 1,
+        None => (age.as_secs() / 2).next_power_of_two().min(LONGEST_STRIDE),
     }
 }
 
@@ -119,9 +127,9 @@ async fn keep_asking(client: Client, list: Arc<List>, validator: usize) {
         let mut next = 0;
         while next < last_number || Instant::now() < earliest_end {
             let grown = list.grown.notified();
-            let latest = client.verifier().epochs().latest().epoch();
+            let latest = client.committee();
             let is_due = |&(&number, item): &(&u64, &Item)| {
-                number >= first_unasked || item.is_due_again(validator, pass, latest)
+                number >= first_unasked || item.is_due_again(validator, pass, &latest)
             };
             let mut group = Vec::new();
             {
@@ -213,5 +221,17 @@ async fn hear(
         inquiry.hear(client, validator, fate);
         // A group's signatures take milliseconds to check.
         tokio::task::yield_now().await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn whoever_a_proof_of_expiry_waits_for_is_asked_in_every_pass() {
+        let stride = |stated, is_in_sight| stride(stated, Epoch(5), is_in_sight, PASS * 100);
+        assert_eq!([stride(Some(Epoch(4)), false), stride(None, true)], [1, 1]);
+        assert_eq!([stride(Some(Epoch(5)), true), stride(None, false)], [LONGEST_STRIDE; 2]);
     }
 }

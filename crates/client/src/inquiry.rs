@@ -69,6 +69,10 @@ impl Inquiry {
         self.findings.lock().have_stated.get(&validator).copied()
     }
 
+    pub(crate) fn statements(&self) -> usize {
+        self.findings.lock().have_stated.len()
+    }
+
     pub(crate) fn last_failure(&self) -> Option<Failure> {
         self.findings.lock().last_failure.clone()
     }
