@@ -635,7 +635,7 @@ The letters of these ids name the part that was being tested.
 | [LI32](li32-patience-reset-by-an-offer.md) | A liar that offered now and then kept a slow download of a snapshot from ever ending | fixed |
 | [LI24](li24-dripped-recent-results.md) | A liar that alone holds recent results can keep the filling of gaps to itself | **open** |
 | [LI25](li25-sole-holder-with-many-holes.md) | History with over 16 holes, which only one peer holds, is filled in by the hour | **open** |
-| [RE26](re26-lead-that-is-cut-off-after-a-power-cut.md) | After a power cut, a call whose lead is cut off can take just over 5 s | fixed |
+| [RE26](re26-lead-that-is-cut-off-after-a-power-cut.md) | After a power cut, a call whose lead is cut off can take just over 5 s | open in part |
 | [O42](o42-timed-call-of-a-stopped-member.md) | The check from outside timed calls that a quota rightly refused | fixed |
 | [O43](o43-a-plant-without-a-request.md) | One of the check's planted faults could change nothing | fixed |
 | [W1](w1-dividend-to-the-wrong-side.md) | A dividend went to the wrong side of a trade | fixed |
