@@ -262,7 +262,7 @@ async fn a_node_does_not_start_if_the_proofs_with_its_key_are_damaged_or_cannot_
     fs::write(&proof, &fs::read(&proof).unwrap()[1..]).unwrap();
     assert!(refusal(&config).contains("is missing or damaged"));
     config.key_epochs = Some(config.key_epochs().join("no such folder/epochs"));
-    assert!(refusal(&config).contains("name another as `key_epochs`"));
+    assert!(refusal(&config).contains("name another folder as `key_epochs`"));
 }
 
 #[tokio::test]
