@@ -8,14 +8,14 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} does not answer"
-          runbook: docs/operating.md#a-validator-is-down
+          runbook: docs/operate/operating.md#a-validator-is-down
 
       - alert: TallyrunDiverged
         expr: tallyrun_diverged == 1
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} computed a root other than the certified one"
-          runbook: docs/operating.md#a-diverged-root
+          runbook: docs/operate/operating.md#a-diverged-root
 
       - alert: TallyrunStalled
         expr: changes(tallyrun_committed_height[30s]) == 0
@@ -23,7 +23,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Nothing commits at {{ $labels.instance }}"
-          runbook: docs/operating.md#a-stalled-network
+          runbook: docs/operate/operating.md#a-stalled-network
 
       - alert: TallyrunInDoubt
         expr: tallyrun_in_doubt == 1
@@ -31,7 +31,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} waits, because its data folder may be a backup ({{ $labels.reason }})"
-          runbook: docs/operating.md#a-validator-in-doubt
+          runbook: docs/operate/operating.md#a-validator-in-doubt
 
       - alert: TallyrunNotCertifying
         expr: >-
@@ -41,14 +41,14 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Blocks commit at {{ $labels.instance }}, but none is certified"
-          runbook: docs/operating.md#a-backlog
+          runbook: docs/operate/operating.md#a-backlog
 
       - alert: TallyrunDiskFull
         expr: tallyrun_disk_full == 1
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} refuses submissions because its disk is full"
-          runbook: docs/operating.md#a-full-disk
+          runbook: docs/operate/operating.md#a-full-disk
 
       - alert: TallyrunNoValidatorToSpare
         expr: >-
@@ -58,7 +58,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} cannot afford to lose another validator"
-          runbook: docs/operating.md#a-stalled-network
+          runbook: docs/operate/operating.md#a-stalled-network
 
       - alert: TallyrunUnhealthy
         expr: tallyrun_healthy == 0
@@ -66,7 +66,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} is unhealthy; /v1/health says why"
-          runbook: docs/operating.md#health
+          runbook: docs/operate/operating.md#health
 
       - alert: TallyrunPeerMissing
         expr: tallyrun_peers - tallyrun_peers_connected > 0
@@ -74,7 +74,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} has no link to {{ $value }} of the validators"
-          runbook: docs/operating.md#a-validator-is-down
+          runbook: docs/operate/operating.md#a-validator-is-down
 
       - alert: TallyrunBacklog
         expr: max_over_time(tallyrun_backlogged[30s]) == 1
@@ -82,7 +82,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} refuses submissions because execution lags"
-          runbook: docs/operating.md#a-backlog
+          runbook: docs/operate/operating.md#a-backlog
 
       - alert: TallyrunLinkLosesPackets
         expr: >-
@@ -91,7 +91,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $value | humanizePercentage }} of the packets from {{ $labels.instance }} to validator {{ $labels.peer }} are lost"
-          runbook: docs/links.md#for-operators
+          runbook: docs/internals/links.md#for-operators
 
       - alert: TallyrunUplinkFull
         expr: max_over_time(tallyrun_uplink_backlog_seconds[30s]) > 0.2
@@ -99,7 +99,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} refuses submissions because its uplink is full"
-          runbook: docs/links.md#how-fast-a-link-sends
+          runbook: docs/internals/links.md#how-fast-a-link-sends
 
       - alert: TallyrunDiskFilling
         expr: predict_linear(tallyrun_disk_free_bytes[1h], 24 * 3600) < 0
@@ -107,7 +107,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The disk of {{ $labels.instance }} will be full within a day"
-          runbook: docs/operating.md#a-full-disk
+          runbook: docs/operate/operating.md#a-full-disk
 
       - alert: TallyrunHistoryMissing
         expr: tallyrun_missing_heights > 0 and tallyrun_prunes == 0
@@ -115,7 +115,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} lacks {{ $value }} heights of history; replace no other disk"
-          runbook: docs/operating.md#missing-history
+          runbook: docs/operate/operating.md#missing-history
 
       - alert: TallyrunSlowDisk
         expr: histogram_quantile(0.99, rate(tallyrun_sync_seconds_bucket[5m])) > 0.1
@@ -123,7 +123,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Syncs at {{ $labels.instance }} take {{ $value | humanizeDuration }}"
-          runbook: docs/operating.md#slow-results
+          runbook: docs/operate/operating.md#slow-results
 
       - alert: TallyrunViewsTimingOut
         expr: rate(tallyrun_timeouts_total[5m]) / rate(tallyrun_view[5m]) > 0.05
@@ -131,7 +131,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $value | humanizePercentage }} of the views at {{ $labels.instance }} time out"
-          runbook: docs/operating.md#timeouts-skipped-leaders-and-suspects
+          runbook: docs/operate/operating.md#timeouts-skipped-leaders-and-suspects
 
       - alert: TallyrunSlowLinks
         expr: tallyrun_delay_seconds > 1.25 * tallyrun_max_delay_seconds
@@ -139,14 +139,14 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Messages at {{ $labels.instance }} take {{ $value | humanizeDuration }}, which is more than max_delay_ms"
-          runbook: docs/operating.md#timeouts-skipped-leaders-and-suspects
+          runbook: docs/operate/operating.md#timeouts-skipped-leaders-and-suspects
 
       - alert: TallyrunSuspect
         expr: increase(tallyrun_misbehaviours_total[10m]) > 0
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} caught a peer at {{ $labels.reason }}; its console says which"
-          runbook: docs/operating.md#timeouts-skipped-leaders-and-suspects
+          runbook: docs/operate/operating.md#timeouts-skipped-leaders-and-suspects
 
       - alert: TallyrunSlowResults
         expr: >-
@@ -156,7 +156,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Results at {{ $labels.instance }} take {{ $value | humanizeDuration }} on average"
-          runbook: docs/operating.md#slow-results
+          runbook: docs/operate/operating.md#slow-results
 
       - alert: TallyrunSlowLeader
         expr: >-
@@ -167,14 +167,14 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "At {{ $labels.instance }}, a view of validator {{ $labels.leader }} lasts {{ $value | humanizeDuration }}, over twice the usual"
-          runbook: docs/operating.md#slow-leaders
+          runbook: docs/operate/operating.md#slow-leaders
 
       - alert: TallyrunLinkKeepsBreaking
         expr: increase(tallyrun_link_connections_total[1m]) > 20
         labels: { severity: critical }
         annotations:
           summary: "The link from {{ $labels.instance }} to validator {{ $labels.peer }} is made anew again and again; its key may be running in two places"
-          runbook: docs/operating.md#one-key-in-two-places
+          runbook: docs/operate/operating.md#one-key-in-two-places
 
       - alert: TallyrunClockOff
         expr: tallyrun_clock_offset_seconds < -0.25 or tallyrun_clock_offset_seconds > 0.5
@@ -182,18 +182,18 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The clock of {{ $labels.instance }} is about {{ $value | humanizeDuration }} ahead of the others'"
-          runbook: docs/operating.md#a-wrong-clock
+          runbook: docs/operate/operating.md#a-wrong-clock
 
       - alert: TallyrunCertificateExpiring
         expr: tallyrun_certificate_expiry_seconds - time() < 14 * 24 * 3600
         labels: { severity: warning }
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}"
-          runbook: docs/installing.md#renewing-a-certificate-and-following-a-peer-that-has-moved
+          runbook: docs/operate/installing.md#renewing-a-certificate-and-following-a-peer-that-has-moved
 
       - alert: TallyrunUpgradeDue
         expr: tallyrun_upgrade_due == 1
         labels: { severity: warning }
         annotations:
           summary: "A quorum is ready for a protocol version that {{ $labels.instance }} lacks"
-          runbook: docs/operating.md#an-upgrade-is-due
+          runbook: docs/operate/operating.md#an-upgrade-is-due

@@ -169,11 +169,11 @@ does not have was measured on one of those.
 
 ## How to read a page
 
-[The glossary](../docs/glossary.md) defines the terms. Several figures in one cell, separated by semicolons or slashes,
+[The glossary](../docs/start/glossary.md) defines the terms. Several figures in one cell, separated by semicolons or slashes,
 are separate runs of the same thing. Bold marks the row that was chosen, or a figure that missed its aim. A name such as
 `crash-third` is a file in [`scenarios/`](../scenarios), which `tallyrun-lab run` plays with real processes. A
 *forecast* is the same ordering code in simulated time, with processors that cost nothing. P1 to P9 are [the
-promises](../docs/promises.md).
+promises](../docs/start/promises.md).
 
 Two kinds of machine recur, both virtual and with 32 cores. The **Xeon** has AVX-512 IFMA, with which the first version
 checked signatures three times as fast, and it was often busy with other work. The **EPYC** lacks IFMA and ran nothing

@@ -5,7 +5,7 @@ and the limits must not themselves become the attack.
 
 **The answer.** A party is charged only for what a signature proves. Everything else is charged to the
 client's address, in two currencies that cover every request: memory, for as long as it is held, and
-processor time, as measured. [The manual](../docs/operating.md#opening-the-api-to-others) has the settings.
+processor time, as measured. [The manual](../docs/operate/operating.md#opening-the-api-to-others) has the settings.
 
 ## What was wrong with counting requests
 

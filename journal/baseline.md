@@ -72,7 +72,7 @@ alike still differ by 104 and 128 ms, so that is the fairer size of the gain.
 | | 2969392136 | 6,528 | 15,040 | 55 | 9.1 | 276 | 0.7 |
 
 The baseline's first run collapsed. Of 800,000 transactions, 110,901 were certified, 1,276 expired and 687,823 were
-never answered. The checker listed ten violations of [P5](../docs/promises.md#p5-too-much-work-is-refused-not-dropped),
+never answered. The checker listed ten violations of [P5](../docs/start/promises.md#p5-too-much-work-is-refused-not-dropped),
 which is the most that it keeps: accepted envelopes that came to no end within the run. An earlier series of three runs
 of the baseline, on the same kind of machine, collapsed like this every time. The causes were in [the lab](lab.md), [the
 client](client-failover.md#overload) and [the validator's threads](validator-threads.md). The later commit refused 58 to

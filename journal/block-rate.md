@@ -61,7 +61,7 @@ when the votes that it lacks are fewer than three quarters of those. That is fro
 quorum or with seven validators. Going by the chain's record of whose votes came late (`LATE=1`) also left the bare
 quorum alone, but lost the gain, with 1,181 to 1,195 ms.
 
-The price is that [the rule for starting](../docs/protocol.md#the-rules), rule 6, must cover one more view, so a
+The price is that [the rule for starting](../docs/internals/protocol.md#the-rules), rule 6, must cover one more view, so a
 validator that restarts may miss one more turn. Against 33 liars who withhold batches, it lost 0.3 more views at their
 first strike, with the same p99 (1,456 ms against 1,453, means of 32 seeds). That went away if voters who had complained
 of withholding did not count as spare. But then the longest gap between commits against liars who fork their lanes

@@ -32,4 +32,4 @@ Validators state that an envelope has expired for whatever expiry they are asked
 --expiry` took that from its caller, and a time in seconds instead of milliseconds would have "proved" a settled payment
 expired. Our first repair was to refuse a time before the genesis, and to name in the answer the expiry that it rests
 on. The option is now gone: the command, the SDKs and the journal all [take the expiry from the envelope
-itself](../docs/promises.md#p7-a-liar-can-only-waste-time).
+itself](../docs/start/promises.md#p7-a-liar-can-only-waste-time).

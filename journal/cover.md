@@ -3,7 +3,7 @@
 **The problem.** A member could collect its gains from a clearing house and fail its losses. [The settler](settler.md) tried to prevent that by guessing prices from the day's trades, and each guess had a hole:
 a loss that fell due later, a security without a price, a second currency, or a price that the members had set themselves (U9, LE30 to LE33). No order of settling helps at all if one member books a gain, and an accomplice without funds the equal loss.
 
-**The answer.** The ledger checks [one number for each line](../docs/ledger.md#cover), when a trade enters and when a gain or a pledge leaves. The creditor posts the prices, and the settler guesses nothing.
+**The answer.** The ledger checks [one number for each line](../docs/reference/ledger.md#cover), when a trade enters and when a gain or a pledge leaves. The creditor posts the prices, and the settler guesses nothing.
 
 **Why it holds.** A `settle` and a `release` lower the cover by exactly what they take from the room. A trade lowers it by at most what it takes, since with the bid at or below the ask a sum of trades is worth at least the sum of their worths.
 A waiver needs the creditor's mark. All that a block takes fits into the room, whoever sends what, and however late.

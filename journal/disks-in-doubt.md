@@ -6,7 +6,7 @@ that a network cannot both refuse backups and come back from *every* outage with
 
 Two limits had the same root, and were bugs by that standard: [old copies outvoted a survivor](bugs/c47-copies-outvote-a-survivor.md), and [a boot under fast clocks](bugs/c48-boot-under-fast-clocks.md) moved block time for good.
 
-**The decision** is [rule 12](../docs/reconfiguration.md#old-disks-across-epochs). A node whose folder is empty, a copy, or without a block of the last hour answers no probe until f+1 others have answered its own.
+**The decision** is [rule 12](../docs/internals/reconfiguration.md#old-disks-across-epochs). A node whose folder is empty, a copy, or without a block of the last hour answers no probe until f+1 others have answered its own.
 A node that has not met rule 6 casts no vote and answers no client anyway, so there is no new message and no rule of the ledger. The price is that f+1 operators must run `tallyrun confirm` after an outage of nearly all that lasts over an hour.
 
 ## The options

@@ -1,6 +1,6 @@
 # Which trades carry a dividend
 
-**The problem.** `entitlements` made a claim on every obligation that existed at the record time ([W1](bugs/w1-dividend-to-the-wrong-side.md)). Depositories go by dates that the two sides have agreed, and not by when their instructions met. [The manual](../docs/dividends.md#which-trades-carry-it) has the cases, with the pages that we read. We saw only the beginning of each page, and did not get the text of the T2S standards themselves.
+**The problem.** `entitlements` made a claim on every obligation that existed at the record time ([W1](bugs/w1-dividend-to-the-wrong-side.md)). Depositories go by dates that the two sides have agreed, and not by when their instructions met. [The manual](../docs/connect/dividends.md#which-trades-carry-it) has the cases, with the pages that we read. We saw only the beginning of each page, and did not get the text of the T2S standards themselves.
 
 | Rule | Wrong for | Verdict |
 |---|---|---|

@@ -11,8 +11,8 @@ the outcome as soon as the block has its QC. A quorum of those endorsements comm
 with the second. No message is added, and clients check the same bytes as before. The price is a seventh safety rule,
 and a state that can be undone.
 
-[The protocol](../docs/protocol.md#the-rules) has the rule and its proof, and
-[Execution](../docs/execution.md#executing-ahead-of-the-commit) the mechanics. They arrived in 4fffa93 (undoing),
+[The protocol](../docs/internals/protocol.md#the-rules) has the rule and its proof, and
+[Execution](../docs/internals/execution.md#executing-ahead-of-the-commit) the mechanics. They arrived in 4fffa93 (undoing),
 37ca5d6 (the rule), de4d724 (the validator) and c801805 (the model checker).
 
 ## What else could have shortened the wait
@@ -52,12 +52,12 @@ could never endorse that block at all.
 
 We expected one honest leader to be always enough for a commit now. [The adversary](adversary.md) showed that to be
 wrong. A validator that times out in the next view before it has executed the block endorses nothing early, and liars
-can arrange that. So [the bound](../docs/liveness.md#the-bounds) is still two honest views in a row.
+can arrange that. So [the bound](../docs/internals/liveness.md#the-bounds) is still two honest views in a row.
 
 ## Checking the rule
 
 The first argument for the rule left out restarts and lost disks. A random simulator is also poor at finding forks,
-which need a broken rule and then a rare schedule. So we added [a model checker](../docs/testing.md#the-model-checker)
+which need a broken rule and then a rare schedule. So we added [a model checker](../docs/internals/testing.md#the-model-checker)
 that explores every run of four validators for a few views. It has no model of the rules, which could drift from the
 code. It asks the validator's own `rules.rs`. `experiments/weakened-rules/run.py` breaks rule 7 in eight ways, and fails
 unless each is caught.

@@ -1,6 +1,6 @@
 # The figures of 0.4.0, run by run
 
-These are the timings on one machine behind [Performance](../docs/performance.md), the misses too. Each section had a virtual machine of its own, with 32 AMD EPYC cores
+These are the timings on one machine behind [Performance](../docs/reference/performance.md), the misses too. Each section had a virtual machine of its own, with 32 AMD EPYC cores
 (family 25, model 1 wherever it was read) that have AVX2 and no IFMA. The commands are:
 
     cargo build --release --locked -p tallyrun-lab

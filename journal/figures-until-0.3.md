@@ -1,10 +1,10 @@
 # The figures up to release 0.3.0
 
-[Performance](../docs/performance.md) has today's.
+[Performance](../docs/reference/performance.md) has today's.
 
 The number is **the worst member's p99**: for each member, the time within which 99% of its transactions went from the
 moment that it meant to send them until it had verified the certified result, and then the largest of those times.
-[The lab](../docs/lab.md#what-is-measured) says how that is counted.
+[The lab](../docs/internals/lab.md#what-is-measured) says how that is counted.
 
 A commit that is named here and is not in the repository lay between 732dbe8 and 150b927, and was folded into the latter.
 
@@ -96,13 +96,13 @@ At e1903b7 those were 3,799 MiB and 1,408 ms. Each is one run of 20 s.
 
 ## Where it is slower than promised
 
-These are the measured cases behind the [known issues](../docs/known-issues.md) K14, K17 and K20, as of 150b927. Each costs time.
+These are the measured cases behind the [known issues](../docs/start/known-issues.md) K14, K17 and K20, as of 150b927. Each costs time.
 
 - Liars can make one check of a timeout certificate take a pairing for each of them, some 50 ms among 100 validators, once in a view that has failed.
 - 33 validators that flood another can still keep its honest peers' messages waiting for up to about 200 ms.
 - Among 40 validators on one machine, five kinds of gang other than slow leaders cost [2.6 to 7.6 s](#liars), and 100 validators that share one machine of 32 cores do not withstand them.
 - A stranger who sends handshakes from very many addresses can delay new links. After a line has really been full, the links take up to five
-  seconds to notice that it has grown, and a policer is handled well only if the operator [states its rate](../docs/links.md#for-operators).
+  seconds to notice that it has grown, and a policer is handled well only if the operator [states its rate](../docs/internals/links.md#for-operators).
   Unless it is stated, a TCP flow that starts on a full line gets a sixth to a half of its share.
 - Liars that ask for everything again can make a validator send 1.7 times as much, and [2.3 times](full-lines.md#what-lying-reports-could-do) within one building.
 - While liars use up their budgets, an honest peer that sends far more than most can [seem over its own](full-lines.md#what-lying-reports-could-do) for a moment. Its lane then waits for acknowledgements.
@@ -111,7 +111,7 @@ These are the measured cases behind the [known issues](../docs/known-issues.md) 
   While one member overloads execution, small members wait about 2.6 s.
 - A validator that is heard but cannot lead when its turn comes, because it is catching up after a partition or its disk is full, loses its turns until a pardon, which can take minutes. It votes and serves its members meanwhile.
 - 33 lying leaders that are slow but never miss a turn make the wait 3.7 to 5.2 s. If they also sit on envelopes, it is 5.3 to 6.4 s,
-  and in forecasts [up to 8 s](liars.md#sitters). The governors can [see who they are](../docs/operating.md#slow-leaders), and remove them.
+  and in forecasts [up to 8 s](liars.md#sitters). The governors can [see who they are](../docs/operate/operating.md#slow-leaders), and remove them.
 - Leaders that [conceal their QCs](liars.md#concealed-qcs) make the wait 7 to 14 s in forecasts, until each has led twice and is benched. If they also sit on
   envelopes, it can be 20 s or more meanwhile.
 - If a client's own line is too small, its standbys still take three quarters of it.
@@ -120,7 +120,7 @@ These are the measured cases behind the [known issues](../docs/known-issues.md) 
 - Payments between accounts with many securities can take [about three times](work.md#what-is-still-open) as long for their quota as ordinary envelopes do.
 - Liars who give large batches to a third of the honest validators can still [fail honest leaders' turns](overload.md#what-is-left) on lines of little bandwidth.
   While lines are full they can hold up an honest validator's lane by 5 s.
-- Liars who ask for history share the [budget for it](../docs/storage.md#what-peers-are-sent) with those who catch up. A large snapshot then takes minutes, and on a chain
+- Liars who ask for history share the [budget for it](../docs/internals/storage.md#what-peers-are-sent) with those who catch up. A large snapshot then takes minutes, and on a chain
   far busier than 40,000 transactions a second a validator may not catch up until its peers raise the budget.
 - A hundred validators and their members [do not fit one machine](processor-time.md#a-hundred-validators-on-one-machine) of 32 cores at 40,000 transactions a second: the wait is 7 to 14 s.
 
@@ -147,7 +147,7 @@ That version took a quarter more CPU for each transaction than the one before: 1
 
 ## What a validator uses
 
-[The manual's table](../docs/operating.md#what-it-needs) takes its cores, memory and line at 40,000 transactions a second from the healthy runs above. The line at 400,000 is not
+[The manual's table](../docs/operate/operating.md#what-it-needs) takes its cores, memory and line at 40,000 transactions a second from the healthy runs above. The line at 400,000 is not
 measured: it lies between the 30 Mbit/s there and the 187 at a million. The rest is from one run each of `tallyrun-lab run scenarios/NAME.toml --validators 4 --rate R --seconds 40`,
 on 12 cores of a busy machine, shortly after 732dbe8. The disk's growth is that of one validator's `chain/` and `results/`.
 
@@ -176,7 +176,7 @@ healthy 1,304 ms became about 1,900. Each figure was taken at the commit that it
 | 300 | the same, from 10 s after 99 are killed | 40,000 | 2,000 | **2,240** | 3 | f0e36fb |
 
 These ran with 25 million accounts on separate machines, by `tallyrun-lab host scenarios/NAME.toml`
-([how](../docs/lab.md#across-machines)). Every transaction was certified. A figure in bold misses its aim.
+([how](../docs/internals/lab.md#across-machines)). Every transaction was certified. A figure in bold misses its aim.
 
 Other runs were worse. The crash of 33 gave 3,264 ms with a machine for each validator, before two of its
 [three causes](bare-quorum.md) were mended, and 300 validators gave 2,480 ms on more crowded machines.
@@ -185,7 +185,7 @@ Other runs were worse. The crash of 33 gave 3,264 ms with a machine for each val
 ## How the figures were taken
 
 Every run is of the `market` workload with the `continents` delays (50 to 200 ms one way, and jitter) unless it says
-otherwise, and was checked against [the promises](../docs/promises.md). Each figure is one run with a fresh seed, and semicolons
+otherwise, and was checked against [the promises](../docs/start/promises.md). Each figure is one run with a fresh seed, and semicolons
 separate the runs of one case. When a third die, the wait includes the way from a member to its new validator, which is
 up to 400 ms there and back.
 
@@ -214,7 +214,7 @@ and met 2 s in only five runs of eleven.
 
 ## Where the time and the CPU go
 
-These are the means of the ten-minute run at f0e36fb. [The architecture](../docs/architecture.md#the-way-of-a-trade) explains the stages.
+These are the means of the ten-minute run at f0e36fb. [The architecture](../docs/internals/architecture.md#the-way-of-a-trade) explains the stages.
 That version executed a block only after its commit, so the certificate took a further message delay.
 
 | Stage | Gathering in the client | Lane | Until a proposal is seen | Commit | Execution | Certificate |

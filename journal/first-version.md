@@ -3,7 +3,7 @@
 **The problem.** A page of present figures shows one number for each case, and so hides how much the runs differed and
 what was tried before them. Somebody who compares a later version with the first needs all of them.
 
-**The answer.** This page keeps every run that [Performance](../docs/performance.md) reported for the first version, which
+**The answer.** This page keeps every run that [Performance](../docs/reference/performance.md) reported for the first version, which
 ended at 14c52b3. On a network that lost no packets it met 2 s at up to 500,000 transactions a second. It missed with 300
 validators after a crash, often with 100, and whenever a crash met lost packets.
 
@@ -84,7 +84,7 @@ each. *Held* is how many seconds the host kept our cores waiting during the thre
 | | 1,168 | 1,296 | 1,760 | 1 |
 
 The baseline's run that never ended left accepted envelopes without an answer, which breaks
-[P5](../docs/promises.md#p5-too-much-work-is-refused-not-dropped). An earlier round compared two other commits. *Held*
+[P5](../docs/start/promises.md#p5-too-much-work-is-refused-not-dropped). An earlier round compared two other commits. *Held*
 is given only where it was over 5 s.
 
 | Commit | Case | p99 of three runs, ms | Held in the second run, s | Held in the third, s | Blocks a second |

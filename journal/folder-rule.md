@@ -7,7 +7,7 @@ All had one root. A message was judged against what had been taken before it, in
 
 ## The rule
 
-[Only a trade's newest message is signed](../docs/iso20022.md#which-message-counts), a decision binds only once it is signed, and what is ambiguous is refused. `intents.rs` finds the newest message, `likeness.rs` the doubtful retries, and `book.rs` what the ledger has.
+[Only a trade's newest message is signed](../docs/connect/iso20022.md#which-message-counts), a decision binds only once it is signed, and what is ambiguous is refused. `intents.rs` finds the newest message, `likeness.rs` the doubtful retries, and `book.rs` what the ledger has.
 
 The options below were weighed by argument. Only the chosen ones were built.
 
@@ -40,7 +40,7 @@ This section and the next are about 0.4.1. [Turns](folders-on-turns.md) have rep
 FI37, FI50 and FI58 each guessed from a journal's content whether it stood in for a lost one, and then took over what it found on the ledger. Each guess left a case: FI60, FI70, FI71 and FI72. None could notice an old copy, which looks like any journal.
 Release 0.4.0 promised only that a repeat fails as a duplicate, and that earlier trades are then cancelled by hand.
 
-**The rule: a trade is in doubt unless the journal knows all that the ledger may have of it, and nothing new is signed for a trade in doubt.** `survey.rs` asks the ledger in every run that decides anything. The sides that the journal has not signed are *foreign*, and it records them. `doubt.rs` says what follows, and [the manual](../docs/iso20022.md#lost-old-and-copied-journals) has the table.
+**The rule: a trade is in doubt unless the journal knows all that the ledger may have of it, and nothing new is signed for a trade in doubt.** `survey.rs` asks the ledger in every run that decides anything. The sides that the journal has not signed are *foreign*, and it records them. `doubt.rs` says what follows, and [the manual](../docs/connect/iso20022.md#lost-old-and-copied-journals) has the table.
 
 1. The ledger keeps each side's `TxId` as its reference. An accepted side is pending, or its end is in a notice. The survey reads both in that order, with f+1 validators, so it misses none since the day before the trade date.
 2. A foreign `TxId` is signed only with the trade id that it has, which must fail. So no `TxId` is accepted twice for one trade date, and a new twin skips the foreign numbers.

@@ -20,7 +20,7 @@ fill 25 buffers.
 
 ## What we did
 
-- **Every limit follows from the largest block** that the [rules of work](../docs/ledger.md#work) allow, which has 53 MiB.
+- **Every limit follows from the largest block** that the [rules of work](../docs/reference/ledger.md#work) allow, which has 53 MiB.
 - **A page is skimmed.** The proof comes last in a block, and results have no lengths, so they must be decoded to be passed. Each is
   decoded alone, within the most bytes that a true one can have, and leaves only its hash. Envelopes are parsed only after the root is
   proven, one at a time. Putting the proof first would not have saved that work, since a liar can copy a true proof.

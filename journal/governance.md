@@ -61,7 +61,7 @@ The ledger lets the governors raise the protocol version once n-f validators hav
 at the change, and the liars can then stop the chain until those have been upgraded. That is so, and we left it. It costs time and never a right answer.
 No count short of all n rules it out, and to ask for all would give every liar, and every validator that is down, a veto on the release that mends its
 attack. The ledger's count is only a guard against a slip. The governors decide, `tallyrun status` names who is not ready, and
-[the runbook](../docs/upgrading.md#the-governors-raise-the-protocol-version) tells them to wait for all. Once all have declared, lies do no harm.
+[the runbook](../docs/operate/upgrading.md#the-governors-raise-the-protocol-version) tells them to wait for all. Once all have declared, lies do no harm.
 
 ## A holding that another keeps alive
 

@@ -4,7 +4,7 @@
 give a venue a mandate. A mandate had no limit: in a test, one venue took all the cash of 99 members' accounts
 for 99 shares. Real brokers do neither. Each sends its own side to a depository, which matches the two.
 
-**The answer.** [The ledger](../docs/ledger.md#matched-instructions) now keeps one side's instruction, perhaps
+**The answer.** [The ledger](../docs/reference/ledger.md#matched-instructions) now keeps one side's instruction, perhaps
 with a hold on its leg, until the other side comes. The first side learns of the end from a numbered *notice*
 under the block's results root. Mandates have an end and daily limits. All of it runs in the parallel executor
 without a second execution: holds and limits are counters that are debited and never read, and two sides in one

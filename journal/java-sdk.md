@@ -69,12 +69,12 @@ to four local validators. In our one run, on a 32-core machine with a load avera
 all settled. The median wait was 96 ms. The p99 was 1,814 ms, and 670 ms without the first five seconds, in
 which the JVM warms up. The process used 35 s of processor time, compiling included, and then followed the
 chain at 57,671 transactions a second. So one client can carry the whole network's rate, but a follower has
-little to spare. A program that wants every transaction should read [the export](../docs/export.md).
+little to spare. A program that wants every transaction should read [the export](../docs/connect/export.md).
 
 ## What the tests show
 
 `mvn verify` writes back every kind of transaction in the protocol's vectors, kills the client's
 validator under load, and asks nobody but the lab's liar until four kinds of check have each caught a
-forgery. `tests/test_java.py` runs [the guide's programs](../docs/java.md) on seven validators, with
+forgery. `tests/test_java.py` runs [the guide's programs](../docs/connect/java.md) on seven validators, with
 SoftHSM and PostgreSQL. Its fees are plain transfers on purpose: the ledger refuses a repeated
 instruction by itself, so instructions alone would hide an outbox that signed twice.

@@ -25,7 +25,7 @@ seconds three times the weight that they have in the scenario's own 60.
 | `equivocator` | 2,848 | 2,016 | no turn for suspects |
 | `false-certifier` | 2,720 | 1,984 | no fines |
 
-The last column is our reading of the forecasts below. The real runs did not try each change apart. [Performance](../docs/performance.md) has later figures.
+The last column is our reading of the forecasts below. The real runs did not try each change apart. [Performance](../docs/reference/performance.md) has later figures.
 
 ## Suspects
 
@@ -110,7 +110,7 @@ unacknowledged. That had always been so, but a failed view used to take long eno
 
 `last-moment-leader` is not the slowest leader that never misses a turn. A `concealer` lets its view end in a TC, and shows the QC afterwards. An honest next leader
 waits 2Δ for that. A lying one gets 4Δ, then shows the QC, which starts the timers again, and gets 7.5Δ more. So a turn that took 5.5Δ takes about 8Δ, or 12Δ after an accomplice's.
-That is within [the bound](../docs/liveness.md#the-bounds), and the chain has a block for every view, so nobody is blamed.
+That is within [the bound](../docs/internals/liveness.md#the-bounds), and the chain has a block for every view, so nobody is blamed.
 
 | Worst member's p99, ms | `last-moment-leader` | `concealer` |
 |---|---|---|

@@ -3,7 +3,7 @@
 **The problem.** The first version kept the chain growing with eight heuristics, each added for one scripted
 liar. Liars who had read the code turned two of them into weapons, and halted 100 validators for ten minutes.
 
-**The answer.** Four mechanisms, each with an argument and a bound, which [the protocol](../docs/liveness.md)
+**The answer.** Four mechanisms, each with an argument and a bound, which [the protocol](../docs/internals/liveness.md)
 gives. This page has what was considered on the way, what was deleted, and what is still open.
 In it, Δ is the longest that a message between honest validators should take, 240 ms by default. A *forecast*
 is `tallyrun-lab forecast`, which runs the real ordering code for 100 validators in simulated time, with the

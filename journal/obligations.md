@@ -1,7 +1,7 @@
 # Obligations: a debt on the ledger, and retries outside it
 
 Until protocol 2 a trade settled when it matched, or failed. So Monday's trade could not settle on Tuesday, a buyer that was short until the afternoon lost its side, and a ring of three deliveries never settled.
-In a model of a day with scarce funds, 73% of the value settled. [The rules](../docs/ledger.md#obligations) add one record, and leave all searching to [a client](settler.md).
+In a model of a day with scarce funds, 73% of the value settled. [The rules](../docs/reference/ledger.md#obligations) add one record, and leave all searching to [a client](settler.md).
 
 | Choice | Instead of | Because |
 |---|---|---|

@@ -3,8 +3,8 @@
 **The problem.** Release 0.4.1 had 16 known ways for a bulk file or an ISO 20022 folder to pay twice, end a wanted trade, advise wrongly or get stuck.
 They had one cause. Exactly-once rested on a journal on the member's disk, and the tools guessed when that was lost, old or copied. A gateway that was restarted on empty books paid all of its 40,000 commissions again.
 
-**The answer.** The tools decide well when their journal is whole. So the ledger proves that it is, by the head of a [series](../docs/ledger.md#turns), and knows nothing of files or corrections.
-A program that keeps no journal gives each payment an [id](../docs/ledger.md#ids). Three small rules close other gaps that no client could: withholding, consent to deliveries, and `lowers_f`.
+**The answer.** The tools decide well when their journal is whole. So the ledger proves that it is, by the head of a [series](../docs/reference/ledger.md#turns), and knows nothing of files or corrections.
+A program that keeps no journal gives each payment an [id](../docs/reference/ledger.md#ids). Three small rules close other gaps that no client could: withholding, consent to deliveries, and `lowers_f`.
 
 ## The design that lost
 
@@ -45,7 +45,7 @@ From protocol 3 on the section is always present. Its root also covers its numbe
 ## What it costs
 
 Guards are decided before the block runs, and only in envelopes that need protocol 3, so the executor reads nothing new.
-`tallyrun-lab exec --workload market --accounts 25000000 --transactions 6000000 --threads 2,8` ran alternately, seven times each, on 32 cores of an AMD EPYC. The later commit also has [cover](../docs/ledger.md#cover).
+`tallyrun-lab exec --workload market --accounts 25000000 --transactions 6000000 --threads 2,8` ran alternately, seven times each, on 32 cores of an AMD EPYC. The later commit also has [cover](../docs/reference/ledger.md#cover).
 
 | Thousands of transactions a second: median (range) | dc3af2a9 | dd58f301 |
 |---|---|---|

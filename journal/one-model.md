@@ -16,7 +16,7 @@ Both come before new kinds of transaction and a new pace, so that each is writte
 The rulebook became a crate, since `state` cannot depend on `lab`, and gained seats, governors and openings from a file. `model.rs` keeps its generator and its
 comparison, which is now stricter: whole parties and accounts, and the list of pending instructions, where it compared some fields and a count. About 900 lines went from it.
 
-**What was lost.** The old model gathered all that was wrong with a transaction and chose by the table in `docs/ledger.md`. The rulebook checks in that
+**What was lost.** The old model gathered all that was wrong with a transaction and chose by the table in `docs/reference/ledger.md`. The rulebook checks in that
 table's order, as the ledger does. The two agreed with the ledger on every seed, so the order has been checked against the table once, but a new outcome's place is now read from the code.
 
 **What was gained.** The checker of runs passed over envelopes about the validators. It now judges them, and the ends of epochs. One of its own tests had

@@ -212,7 +212,7 @@ We have not proved that it would not happen with more cores.
 
 **"P5 refused an envelope that it had taken" also holds twins to their word.** A twin can lose what it has taken, and may then refuse it. That rule too errs towards a violation, and is unchanged.
 
-**One rule has been changed.** In the third run, `quotas` broke "P5 a healthy validator left a request without an answer". That validator was catching up, and held a submission meanwhile, as docs/wire.md allows. Its status named the age of block time
+**One rule has been changed.** In the third run, `quotas` broke "P5 a healthy validator left a request without an answer". That validator was catching up, and held a submission meanwhile, as docs/reference/wire.md allows. Its status named the age of block time
 as the reason, which the check takes for no excuse. The rule now lets one case pass: health fails for that reason, the request is a submission, and the same process answers a later request with `catching_up` while it is held.
 Somebody who did not write that change has read it.
 

@@ -4,7 +4,7 @@
 compiler, and end every call on time whatever a lying validator sends.
 
 **The answer.** The SDK is plain Python on asyncio, with a BLS library that comes as a wheel. It shares no code with the
-validator, so it is also a check on the wire formats. [The guide](../docs/python.md) shows how to use it.
+validator, so it is also a check on the wire formats. [The guide](../docs/connect/python.md) shows how to use it.
 
 **Since then,** [Python calls the Rust client](python-over-rust.md). The codec and the verifier are as this page has them.
 
@@ -29,7 +29,7 @@ could too, but would then need a compiled wheel for each platform, and the proje
 So the copies stay. The same transcripts hold both deliveries to one behaviour, and the table of proven reads covers the reads.
 
 **The codec** is derived from the dataclasses' type hints, so each format is written down once and
-reads like its line in [the wire formats](../docs/wire.md).
+reads like its line in [the wire formats](../docs/reference/wire.md).
 
 ## Measured
 

@@ -7,8 +7,8 @@ and nobody could stop any of it.
 
 **The answer.** Each party has quotas that are rules of the ledger, and the governors can change them or
 suspend the party. At each validator a party also has its own part of the lane's credit, which bounds the
-bytes that it can have ordered without paying. [The ledger](../docs/ledger.md#quotas) has the rules, and
-[the manual](../docs/operating.md#what-one-party-can-cost) adds up what they allow.
+bytes that it can have ordered without paying. [The ledger](../docs/reference/ledger.md#quotas) has the rules, and
+[the manual](../docs/operate/operating.md#what-one-party-can-cost) adds up what they allow.
 
 **Since then,** [passes](passes.md) have closed what this page leaves open, and the lab's liar `copier` has replaced its script.
 

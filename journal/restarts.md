@@ -56,7 +56,7 @@ to commit before anybody took an envelope, and then that envelope needed its own
 validator that has heard from a quorum, and has executed all that it knows to be committed, puts envelopes into its
 lane.
 
-It still says nothing until it has caught up ([promise](../docs/promises.md) P6), and it may not refuse what it has
+It still says nothing until it has caught up ([promise](../docs/start/promises.md) P6), and it may not refuse what it has
 taken (P5). So it holds such a request, beyond `timeout_ms` if it must. Answering `pending` would have been tidier, and
 would have weakened P6. Giving up when the envelope expired was wrong, because that refused an envelope which a block
 might already hold.

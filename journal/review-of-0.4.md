@@ -24,7 +24,7 @@ A file that is cut just before a last cell that may be empty, such as `hold`, is
 
 Ten commands that print a result were run with their output on a full device. Each exited with 6 if it might have paid, and otherwise with 1. `pay` and `pay.csv` were run in one folder, both as new files and after 0.3.0 had begun both, and
 each kept its own results. Removing or expelling one of four validators was refused without the flag, also as a draft. The statuses of an unfinished draft, and the rule for linked groups, were
-only read. Nothing was found. A sweep of an empty account can still be linked to a payment, as `docs/ledger.md` says.
+only read. Nothing was found. A sweep of an empty account can still be linked to a payment, as `docs/reference/ledger.md` says.
 
 ## R85: asking around
 

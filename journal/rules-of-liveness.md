@@ -97,8 +97,8 @@ We tried to shorten those views. These are 5,000 seeds with `--validators 4`, in
 Neither pays, so neither is in the code. A third idea was to give up a view once the silent and those who have timed out are more than f. But with one broken link between two
 honest validators, the liars could then fail every view.
 
-[P4](../docs/promises.md#p4-no-quorum-no-commit-and-then-a-quick-return) counts its 5 s from when a quorum of honest validators holds the chain, and
-[P9](../docs/promises.md#p9-a-change-of-validators-changes-no-promise) allows twice that at a boundary. The simulator counts from the healing, and allows 5 s in all, so it demands more than
+[P4](../docs/start/promises.md#p4-no-quorum-no-commit-and-then-a-quick-return) counts its 5 s from when a quorum of honest validators holds the chain, and
+[P9](../docs/start/promises.md#p9-a-change-of-validators-changes-no-promise) allows twice that at a boundary. The simulator counts from the healing, and allows 5 s in all, so it demands more than
 either. We left it so.
 
 The rate has therefore hardly moved. At 1757b5f, seeds 430,000 to 435,999 had three misses, all with liars. No seed broke any other promise.
@@ -111,7 +111,7 @@ recovered within 7.2 s, and **five did not.**
 - **One was a halt that liars could cause** (742728). Two suspects completed an epoch's last certificate with their own endorsements. The honest were behind, and skipped the closing block by a snapshot,
   so they never endorsed it again. And they dropped the suspects' proof unread, "since the honest pass on the true ones too". A proof that was asked for is now read, and the seed recovers in 3.2 s.
 - **In four, more than f were faulty** (703423, 704845, 705450, 799485). The simulator gives observers their votes on a fixed schedule, also those that have never caught up. Such a one has an empty disk and answers
-  no probe, so with the liars or a lost disk they were too many. [The runbook](../docs/epochs.md#add-and-remove-validators) said to wait, but the ledger did not enforce it. The simulator now
+  no probe, so with the liars or a lost disk they were too many. [The runbook](../docs/operate/epochs.md#add-and-remove-validators) said to wait, but the ledger did not enforce it. The simulator now
   counts them among the faulty, and [the ledger now gives them no vote](bugs/c13-vote-before-catching-up.md).
 
 ## Dead leaders in a row

@@ -1,12 +1,12 @@
 # The settler keeps nothing, and guesses no price
 
-The ledger checks each `settle`, so [the settler](../docs/clearing.md#the-settler) need not be right, only useful. It has validators agree once on what is due, follows the certified chain from there, and can be killed at any moment.
+The ledger checks each `settle`, so [the settler](../docs/connect/clearing.md#the-settler) need not be right, only useful. It has validators agree once on what is due, follows the certified chain from there, and can be killed at any moment.
 
 **It rations, and then trims.** Over all due nets it first decides [which to leave out](#what-settles). Each envelope then takes what its legs can have alone, what each security can, and what takes several: it raises the legs to their
 rations, and cuts those that take from a position which is short. An envelope counts only on funds that are there whichever of the others come first, so hundreds can travel at once.
 
 **A net is not an exchange at an agreed price.** Who buys and sells the same shares is left with a bare payment. A settler that paid those whenever the house had the cash would let a member take its gains and fail its losses.
-For two releases the settler guessed what each net was worth, and members got round each guess. Now [the ledger checks the cover](../docs/clearing.md#lines-and-cover), and the settler only plans so as not to be refused.
+For two releases the settler guessed what each net was worth, and members got round each guess. Now [the ledger checks the cover](../docs/connect/clearing.md#lines-and-cover), and the settler only plans so as not to be refused.
 
 | Rule | Verdict |
 |---|---|

@@ -9,7 +9,7 @@ and [their copies made it slower](client-overload.md).
 **The answer.** The client gives each envelope at once to one validator that is to order it, the *lead*, and to up to
 three near *standbys*. A standby only holds the envelope, and admits it to its own lane if the chain goes on without it.
 The judgement thus moves from the client, which sees only results, to validators, which see every proposal. This arrived
-in f7268ed, and [the architecture](../docs/architecture.md#standbys) has the rule.
+in f7268ed, and [the architecture](../docs/internals/architecture.md#standbys) has the rule.
 
 **Since then,** standbys are [drawn from all validators](client-window.md#standbys-that-cannot-all-be-liars), and no longer from the near ones.
 
@@ -55,7 +55,7 @@ that makes more of them overdue. Three limits break that circle.
 
 ## A refusal must stay true
 
-An honest validator [never orders what it has refused](../docs/promises.md#p5-too-much-work-is-refused-not-dropped). A
+An honest validator [never orders what it has refused](../docs/start/promises.md#p5-too-much-work-is-refused-not-dropped). A
 standby that kept an envelope quietly would undo that, since the client might report a refusal and the envelope settle
 afterwards. So a hold lasts exactly as long as its HTTP request. It ends with the envelope's result, with its admission
 through the usual checks, or with a refusal, and it ends when the client hangs up ([half a second late](processor-time.md#what-changed), in Rust and Java). The client reports a refusal only

@@ -3,7 +3,7 @@
 The first version could not be upgraded. Taking four validators from one commit to another, one at a time as its manual said, stopped the
 network after the second, and nothing showed why: both builds called themselves 0.1.0. Now a release speaks the old protocol version until the
 governors raise it at an epoch, and the ledger refuses that until a quorum of validators has declared its support.
-[Upgrading](../docs/upgrading.md) has the procedure, and this page the choices behind it.
+[Upgrading](../docs/operate/upgrading.md) has the procedure, and this page the choices behind it.
 
 ## How support is known
 

@@ -19,7 +19,7 @@ nothing else, unless a Xeon is named:
 
 The links and consensus share a thread, because a hand-over for each of 2,000 messages a
 second would cost more than handling them. Everything that can take milliseconds has its own thread
-and is handed a block's worth at a time. [The architecture](../docs/architecture.md#threads) has the list.
+and is handed a block's worth at a time. [The architecture](../docs/internals/architecture.md#threads) has the list.
 
 My first plan gathered batches for 120 ms before checking their signatures, to make the groups large. It was never run:
 consensus hands over a block's batches together when the proposal arrives, and that is a larger group for free.
@@ -38,7 +38,7 @@ fifth of the ordering thread and a fifth of the signature thread, in a profile o
 And a vote, which is a fraction of a millisecond of work, queued for a core behind other validators' signature
 checks, which are tens of milliseconds.
 
-The three variants ran in turn. The proposal and the commit are two [stages](../docs/architecture.md#the-way-of-a-trade)
+The three variants ran in turn. The proposal and the commit are two [stages](../docs/internals/architecture.md#the-way-of-a-trade)
 of an envelope's way.
 
 | Variant | Seed | Mean wait for a proposal, ms | Mean wait for the commit, ms | p50, ms | Worst member's p99, ms | CPU, µs/tx | Memory, MiB |

@@ -30,6 +30,6 @@ This is what has become of each.
 | W23 | A refusal proves nothing, and a crash may lose what is pending | cannot be better | A liar that has seen a signed envelope can order it until it expires. And one validator's disk can be lost |
 | W24 | A removed validator leaves what it has taken to others | by design | It has no lane any more. It now tells the sender ([K2](bugs/k2-pending-without-a-vote.md)) |
 | W25 | A validator answers before it has filled in old history | by design | Its state is current, and it claims nothing of what it lacks. We have not shown that waiting is impossible |
-| W26 | More than f lost disks can lose transactions | cannot be better | A commit that waited for more than n-f disks would stop when f are down. [The manual](../docs/backups.md#more-than-f-disks-are-lost) says how much can be saved |
+| W26 | More than f lost disks can lose transactions | cannot be better | A commit that waited for more than n-f disks would stop when f are down. [The manual](../docs/operate/backups.md#more-than-f-disks-are-lost) says how much can be saved |
 | W27 | A pruned envelope's fate stays unknown | cannot be better | What all have deleted is gone. By default nobody prunes |
 | W28 | An old disk counts among the f of each past epoch | mended, but for one case | [C1](bugs/c1-second-chain.md). [C15](bugs/c15-whole-machines.md) was the case, and is now narrowed to the hour after an epoch's end |

@@ -35,7 +35,7 @@ the matches that it had named got a placeholder.
 | 4 | **`export`: `batch/row.rs`, `batch/upkeep.rs`, `part.rs` (twice).** `lab/costs/cases.rs` |
 | 5 | `cli`: `linked.rs` (twice), `report.rs`, `review.rs`, `signers.rs` |
 
-Those in bold were silent before. The compiler cannot name the SDKs of Python and Java, `docs/wire.md` or the check from outside.
+Those in bold were silent before. The compiler cannot name the SDKs of Python and Java, `docs/reference/wire.md` or the check from outside.
 
 ### Nothing else changed
 

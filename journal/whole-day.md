@@ -6,7 +6,7 @@ The field `send_by` of this page let a trade [settle twice](bugs/l10-settled-twi
 Brokers' instructions are valid for a day. At 56,000 a second that is 90 GB an hour, and the busiest member's quota lasted under two minutes. The lab's
 instructions were valid for 8 s, which hid it. And half of an instruction's time was spent on one thread.
 
-**The answer.** An instruction has a second time, [`send_by`](../docs/ledger.md#sending-an-instruction-again). It can wait until `valid_until`, but
+**The answer.** An instruction has a second time, [`send_by`](../docs/reference/ledger.md#sending-an-instruction-again). It can wait until `valid_until`, but
 must arrive by `send_by`, so one that has ended need be remembered only until then, and only by the hash of its trade. Instructions lie in 16 shards.
 
 ## How to forget
@@ -69,7 +69,7 @@ The 715 were waiting to expire behind two million ended instructions, which an i
 ## The hour
 
 `scenarios/whole-day.toml` takes 4.6 cores in its first minutes, and more as holdings grow. On twelve quiet cores, 100 s of it refused nothing. The worst member's p99 was 824 ms, and
-a validator took 733 MiB, which is 0.69 of [the formula](../docs/operating.md). The formula's numbers are the sizes of the structures, rounded up, and were fixed before these runs.
+a validator took 733 MiB, which is 0.69 of [the formula](../docs/operate/operating.md). The formula's numbers are the sizes of the structures, rounded up, and were fixed before these runs.
 
 **The whole hour at that rate has not been run.** We had five cores of a busy machine, and two attempts ran out of them. In the better one the ledger kept 1.8 to 1.9 million instructions for six minutes, as
 the formula expects, before refusals set in. The other shows what a long overload costs. The busiest member is refused first, so its instructions miss their `send_by`, and its counterparties' stay pending for the whole

@@ -115,5 +115,5 @@ def test_each_open_bugs_script_is_run_and_is_among_the_known_issues():
     listed = tomllib.loads((folder / "expected.toml").read_text())
     scripts = {it.name for it in folder.glob("*.py") if re.match(r"[a-z]+\d+_", it.name)}
     assert {case["script"] for case in listed.values()} == scripts
-    known = (ROOT / "docs/known-issues.md").read_text()
+    known = (ROOT / "docs/start/known-issues.md").read_text()
     assert [id for id in listed if f"[{id.rstrip('b')}]" not in known] == []

@@ -15,7 +15,7 @@ import tallyrun as t
 from devnet import ROOT, TALLYRUN, eventually
 
 DEPLOY = ROOT / "deploy"
-GUIDE = ROOT / "docs/operating.md"
+GUIDE = ROOT / "docs/operate/operating.md"
 
 
 @pytest.fixture

@@ -65,7 +65,9 @@ def test_the_readmes_trades_settle_and_reach_the_console_and_postgresql(clone, p
 
 def test_the_python_guide_runs(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
-    source = "".join(code for language, code in examples("docs/python.md") if language == "python")
+    source = "".join(
+        code for language, code in examples("docs/connect/python.md") if language == "python"
+    )
     program = compile(source, "python.md", "exec", flags=ast.PyCF_ALLOW_TOP_LEVEL_AWAIT)
     assert program.co_flags & inspect.CO_COROUTINE
     with Devnet(tmp_path / "devnet"):

@@ -10,7 +10,7 @@ import pytest
 
 from devnet import PATIENCE, ROOT, TALLYRUN, Devnet, eventually
 
-GUIDE = (ROOT / "docs/java.md").read_text()
+GUIDE = (ROOT / "docs/connect/java.md").read_text()
 JAVA = ["java", "-cp", f"{ROOT}/sdk/java/target/*:/usr/share/java/postgresql.jar"]
 LIAR, DOOMED = 0, 1
 CLIENT, FEES, OPENING_CASH = 107, 207, 10**8

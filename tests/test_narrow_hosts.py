@@ -43,7 +43,7 @@ def test_one_address_does_not_get_all_connections(tmp_path, files, limits):
 @as_root
 def test_a_packaged_validator_starts_after_the_runbook_for_a_second_chain():
     step = re.search(
-        r"did not end as this node remembers.*", (ROOT / "docs/backups.md").read_text()
+        r"did not end as this node remembers.*", (ROOT / "docs/operate/backups.md").read_text()
     )
     leaves_folders = "Leave the two folders in place" in step[0]
     with tempfile.TemporaryDirectory() as name, Devnet(Path(name), "--accounts", "300") as network:

@@ -157,7 +157,7 @@ class RegistryOutline:
 
 @dataclass(frozen=True)
 class CertifiedAssets:
-    """As docs/wire.md has it. The Python SDK names assets only by their ids."""
+    """As docs/reference/wire.md has it. The Python SDK names assets only by their ids."""
 
     listings: tuple[Listing, ...]
     registry: RegistryOutline

@@ -1,7 +1,7 @@
 """Follows the operators' pages word for word, on throwaway machines.
 
-Every network here is founded by docs/ceremony.md, so it has TLS and shows its ledger to parties
-only. Its validators run from the Debian package, as the package's user.
+Every network here is founded by docs/operate/ceremony.md, so it has TLS and shows its ledger to
+parties only. Its validators run from the Debian package, as the package's user.
 """
 
 import json
@@ -23,13 +23,18 @@ HEALTH = "curl --silent --insecure https://127.0.0.1:8640/v1/health"
 VARIABLES = "export TALLYRUN_NETWORK=$PWD TALLYRUN_CA=$PWD/authorities.pem"
 
 
+def manual(page: str) -> str:
+    [path] = ROOT.glob(f"docs/*/{page}.md")
+    return path.read_text()
+
+
 def blocks(text: str, kinds: str) -> list[tuple[str, str]]:
     return re.findall(rf"^```({kinds})\n(.*?)^```$", text, re.MULTILINE | re.DOTALL)
 
 
 def commands(page: str, heading: str) -> list[str]:
     """The blocks of shell between the heading that begins so and the next one."""
-    text = (ROOT / f"docs/{page}.md").read_text().split(f"## {heading}")[1].split("\n##")[0]
+    text = manual(page).split(f"## {heading}")[1].split("\n##")[0]
     return [body for _, body in blocks(text, "sh")]
 
 
@@ -86,7 +91,7 @@ def replace_the_machines(machines: Machines, names: list[str]) -> None:
 
 def follow(machines: Machines, page: str) -> None:
     """Runs each `who$ command`, which must print the lines below it."""
-    for kind, body in blocks((ROOT / f"docs/{page}.md").read_text(), "console|json"):
+    for kind, body in blocks(manual(page), "console|json"):
         if kind == "json":
             list_a_validator(machines, json.loads(body))
             continue

@@ -1,4 +1,7 @@
-"""Follows docs/settlement-day.md word for word. Each block of text is in what was printed last."""
+"""Follows docs/start/settlement-day.md word for word.
+
+Each block of text is in what was printed last.
+"""
 
 import contextlib
 import os
@@ -11,7 +14,7 @@ import readers
 from devnet import BINARIES, ROOT, Devnet
 from test_member_page import screenshot
 
-GUIDE = (ROOT / "docs/settlement-day.md").read_text()
+GUIDE = (ROOT / "docs/start/settlement-day.md").read_text()
 STEPS = re.compile(r"^```(sh|text)\n(.*?)^```$|<http://127.0.0.1:8640(/\S+)>", re.M | re.S)
 
 

@@ -1,4 +1,4 @@
-"""Measures what one member can cost a validator within its quotas, against docs/operating.md.
+"""Compares what one member can cost a validator within its quotas with docs/operate/operating.md.
 
 Run it with the SDK installed, after `cargo build --release`: `python tests/worst_party.py`.
 It takes minutes and 4 GB of disk, and fails if a validator grows by more than the manual says.

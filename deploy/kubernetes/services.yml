@@ -13,7 +13,7 @@ spec:
     - { name: peers, port: 7640, protocol: UDP }
     - { name: epochs, port: 7640, protocol: TCP }
 ---
-# The API, inside the cluster. Read "Opening the API to others" in docs/operating.md before exposing it.
+# The API, inside the cluster. Read "Opening the API to others" in docs/operate/operating.md before exposing it.
 apiVersion: v1
 kind: Service
 metadata:

@@ -1,4 +1,4 @@
-# One validator. docs/installing.md says what comes before it.
+# One validator. docs/operate/installing.md says what comes before it.
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:

@@ -1,4 +1,4 @@
-# The validator's two disks, and a pod through which files are copied onto the first. docs/installing.md says how.
+# The validator's two disks, and a pod through which files are copied onto the first. docs/operate/installing.md says how.
 apiVersion: v1
 kind: PersistentVolumeClaim
 metadata:

@@ -1,6 +1,6 @@
 # Bugs
 
-Each page says how the bug showed, its cause, its fix and what that cost, and names its tests. The open ones are [the known issues](../../docs/known-issues.md).
+Each page says how the bug showed, its cause, its fix and what that cost, and names its tests. The open ones are [the known issues](../../docs/start/known-issues.md).
 The table has the worst first. The number in an id only counts, and its letter says where the bug lay or how it was found:
 
 | Letter | |

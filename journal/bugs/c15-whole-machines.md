@@ -8,7 +8,7 @@ restored and cut off for 10 s, the check from outside found 15 broken rules at 9
 
 **Cause.** Restored validators answered each other's starts. We had held that no rule could mend it, since nothing that they hold or hear tells this from a restart on the day of the backup. But the date does, and so does a file's time of birth.
 
-**Fix.** [Rule 12](../../docs/reconfiguration.md#old-disks-across-epochs): a disk in doubt speaks for nobody. [The decision](../disks-in-doubt.md) has the options, the figures and what is left.
+**Fix.** [Rule 12](../../docs/internals/reconfiguration.md#old-disks-across-epochs): a disk in doubt speaks for nobody. [The decision](../disks-in-doubt.md) has the options, the figures and what is left.
 
 **Tests.** `three_founders_of_ten_certify_nothing_from_copies_however_young` and `three_founders_of_ten_certify_nothing_from_old_images` fail without the rule, and so does the former expected failure,
 `a_founder_whose_whole_machine_goes_back_while_nobody_can_tell_it_certifies_nothing`. That one would not be enough: it has one founder and an *empty* folder, so it passes with no date at all.

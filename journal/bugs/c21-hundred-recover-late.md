@@ -26,7 +26,7 @@ The logs of both commits show views that are lost for nothing, and the simulated
 2. A validator that starts later than the others sits out later views too. If it leads one, it times out in it at once, but the others still waited half a second for its block.
 3. With f down, one timeout leaves too few voters, but the others waited for their longest timer, of up to 1.8 s.
 
-**Fix.** Nobody counts as silent until a quorum has been heard for 3Δ, and a view is left at once in the other two cases. [The argument](../../docs/liveness.md#1-while-messages-are-timely-an-honest-leaders-turn-cannot-be-made-to-fail)
+**Fix.** Nobody counts as silent until a quorum has been heard for 3Δ, and a view is left at once in the other two cases. [The argument](../../docs/internals/liveness.md#1-while-messages-are-timely-an-honest-leaders-turn-cannot-be-made-to-fail)
 that no honest turn fails by this is on the protocol's page. A timeout is always safe, so no rule of safety has changed.
 The 34 validators then recovered from the partition in 3,318 ms, and from the restarts in 4,259 and 4,920, again in single runs.
 
@@ -100,4 +100,4 @@ The expected failure plays this with sixteen simulated validators on full cores.
 ## Known issue
 
 If validators have no cores to spare, as when 100 share one machine, commits can take over 5 s to resume after an outage. After a restart of all on 32 cores it took 3.4 to 5.8 s, and grows with what
-they must replay. Give each validator [its cores](../../docs/operating.md). `restart-all` shows it with `--validators 100`. Test: `every_lane_commits_in_time_after_a_restart_of_all_on_full_cores`.
+they must replay. Give each validator [its cores](../../docs/operate/operating.md). `restart-all` shows it with `--validators 100`. Test: `every_lane_commits_in_time_after_a_restart_of_all_on_full_cores`.

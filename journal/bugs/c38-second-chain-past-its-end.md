@@ -8,7 +8,7 @@ neither stopped nor warned in the minute for which the test waited.
 **Cause.** Nodes compared only the numbers of their epochs. And a known end is never replaced, because retired keys can sign any number of others.
 
 **Fix.** Nodes compare their ends, and log an error for another one that is well signed. A validator stops if that end bears the signature of its own present key, and is dated when its own
-chain was not yet ending. It leaves a mark beside its key, so that it does not start again. [The protocol's page](../../docs/reconfiguration.md#old-disks-across-epochs) says why retired keys alone cannot bring that about.
+chain was not yet ending. It leaves a mark beside its key, so that it does not start again. [The protocol's page](../../docs/internals/reconfiguration.md#old-disks-across-epochs) says why retired keys alone cannot bring that about.
 
 **Tests.** `a_founder_whose_second_chain_has_ended_the_epoch_stops_for_good_once_it_is_found` and `another_end_stops_only_a_validator_that_signed_it_with_its_present_key_on_another_chain`. Both failed
 before the fix. The second also shows six ends for which nobody may stop.

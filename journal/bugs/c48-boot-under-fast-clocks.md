@@ -3,7 +3,7 @@
 State: fixed
 
 **How it showed.** All machines booted under clocks that were a day fast. Block time followed at once, and every instruction that was due within that day expired. Running validators did the same once the jump had lasted ten minutes.
-We had filed this as a limit, with a warning not to boot, and [a way out](../../docs/blocks.md#the-way-out-of-a-jump) that brings nothing back that has expired.
+We had filed this as a limit, with a warning not to boot, and [a way out](../../docs/internals/blocks.md#the-way-out-of-a-jump) that brings nothing back that has expired.
 
 **Cause.** After a boot a validator has only its system clock, and it did not compare that with its last block. And any jump that lasted was believed, whatever its size.
 

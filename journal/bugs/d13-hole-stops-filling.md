@@ -14,4 +14,4 @@ Cost: a request for history has a new field. If the hole is a block's own record
 takes the checkpoints between it and that end ([K7](k7-proofs-across-a-gap.md)).
 
 **Review.** Every checkpoint in a foothold's proof is verified before it is kept. Deceit takes more than f retired keys and a validator that has not heard of their end, which
-[A6](../../docs/promises.md) excludes. The byte that was added to the recorded request is the encoding of `Wanted::Page`.
+[A6](../../docs/start/promises.md) excludes. The byte that was added to the recorded request is the encoding of `Wanted::Page`.

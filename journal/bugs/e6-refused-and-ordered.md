@@ -13,4 +13,4 @@ also holds a second request for an envelope that it has taken early, where it us
 
 **Cost.** One more look into the index for each refusal.
 
-**Review.** By reading, and not run: a validator can still refuse an envelope that it took earlier, and then order it, if it has restarted or has lost and regained its vote since. [P5](../../docs/promises.md#p5-too-much-work-is-refused-not-dropped) excepts a validator that was asked earlier.
+**Review.** By reading, and not run: a validator can still refuse an envelope that it took earlier, and then order it, if it has restarted or has lost and regained its vote since. [P5](../../docs/start/promises.md#p5-too-much-work-is-refused-not-dropped) excepts a validator that was asked earlier.

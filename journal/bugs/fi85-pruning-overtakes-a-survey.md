@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** If its notices are refused as pruned, the survey searches again for the oldest, up to eight times. It keeps what it has found, and goes on as for any member whose notices are pruned.
 
-**What it still costs.** The seconds for a busy member, which [the manual](../../docs/iso20022.md#limits) names. A journal could record how far it has read, but then also all that it had learnt there.
+**What it still costs.** The seconds for a busy member, which [the manual](../../docs/connect/iso20022.md#limits) names. A journal could record how far it has read, but then also all that it had learnt there.
 
 **Test.** `test_a_survey_that_pruning_overtakes_goes_on_and_misses_no_open_trade` in `tests/test_folder_surveys.py`, whose relays prune a notice once the search has found it. It fails without the fix.

@@ -7,7 +7,7 @@ Only each SDK's care kept that from becoming a second payment.
 
 **Cause.** The id was one hash of the whole content, so a validator could not tell which expiry belonged to it without the envelope.
 
-**Fix.** The id is now the hash of the network, the expiry and a hash of the rest ([the wire formats](../../docs/wire.md#envelopes)). The asker
+**Fix.** The id is now the hash of the network, the expiry and a hash of the rest ([the wire formats](../../docs/reference/wire.md#envelopes)). The asker
 gives that last hash, and a validator signs only if its own network and the named expiry then give the id.
 
 **Tests.** `an_expiry_is_stated_only_for_the_network_and_the_expiry_that_the_id_covers`, which fails with that check taken out.

@@ -16,7 +16,7 @@ And 100 validators on one machine did not withstand 33 that sent false certifica
 
 False certifiers cost time in another way. Each is a suspect, whose turn fails, and seven in a row took 2.2 s. And the search for their bad votes was charged to them, so on a slow machine they were heard late too.
 
-**Fix.** [The protocol](../../docs/liveness.md#4-budgets-throttle-and-never-cost-a-vote) has the rules.
+**Fix.** [The protocol](../../docs/internals/liveness.md#4-budgets-throttle-and-never-cost-a-vote) has the rules.
 
 - A peer that sends junk is cut off, and so is a suspect that costs far more than others. Its socket stays open and unread, so the system drops the rest of the flood.
 - The budget is two thirds of the time in which the thread does not wait for a core.
@@ -61,4 +61,4 @@ A pairing then takes 112 ms, so the one search for the bad votes takes seconds. 
 ## Known issue
 
 If validators have no cores to spare, liars that flood them with true messages, and so cannot be convicted, can leave members without results for 15 s or more. Give each validator
-[its cores](../../docs/operating.md). Tests: `false_certificates_do_not_stop_commits_on_full_cores` and `floods_do_not_stop_commits_on_full_cores`.
+[its cores](../../docs/operate/operating.md). Tests: `false_certificates_do_not_stop_commits_on_full_cores` and `floods_do_not_stop_commits_on_full_cores`.

@@ -19,5 +19,5 @@ The one of the rule itself follows the new one. In the runbook's, the validator 
 blocks other changes to that epoch, but for its own removal, in the second or two until the epoch ends. If it is honest and has gone back to the old release, it still halts.
 
 **Review.** The small `upgrade` and the runbook's test pass. The argument about holdouts covers faulty ones only. To take the votes of honest validators that are slow lowers f
-and leaves every liar in place, which risks a fork where the old rule risked a halt. [The guide](../../docs/upgrading.md#the-governors-raise-the-protocol-version) now says so.
+and leaves every liar in place, which risks a fork where the old rule risked a halt. [The guide](../../docs/operate/upgrading.md#the-governors-raise-the-protocol-version) now says so.
 The test fails with the old rule put back.

@@ -11,7 +11,7 @@ pass refused at some validators.
 **Fix.** Protocol 3 mends K19a: a member can make an account refuse the transfers, sweeps and issues that it has not signed. Nothing had worked under protocol 2. [Two rules](../governance.md#a-holding-that-another-keeps-alive) for holdings fail by argument, and so does a third, to give the room back once a member has sold as much as it bought:
 the holding is still in memory, and somebody's count must bear it. The sender who added to it may have had no room, and finding it takes a record for each share.
 A cap on the instructions that one member can leave for another would also refuse the busiest honest pairs. Their sender's quota bounds them, and
-[the export](../../docs/export.md) can select them by member.
+[the export](../../docs/connect/export.md) can select them by member.
 
 **Attempts.** Two rules for the lane's credit were built, and run against the tests of `admission/credits.rs`. Neither was kept. Among 100 validators a fresh lane has 524,800 work, which is two of the largest envelopes.
 

@@ -16,5 +16,5 @@ that propose at the last moment, 6.3 s if those also sit on envelopes, and 7.5 s
 ## Known issue
 
 While a third of the validators are silent or lie, the slowest results take 2 to 8 s, and up to 20 s until leaders that conceal
-their QCs are benched. The governors can [see slow leaders](../../docs/operating.md#slow-leaders), and remove them. [The
-figures](../../docs/performance.md#where-it-is-slower-than-promised) list each case. Tests: the `forecast-` runs in `.ci/seeds`.
+their QCs are benched. The governors can [see slow leaders](../../docs/operate/operating.md#slow-leaders), and remove them. [The
+figures](../../docs/reference/performance.md#where-it-is-slower-than-promised) list each case. Tests: the `forecast-` runs in `.ci/seeds`.

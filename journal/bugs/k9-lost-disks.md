@@ -2,7 +2,7 @@
 
 State: fixed
 
-[The page on backups](../../docs/backups.md) now exists, and `test_no_payment_is_lost_with_one_two_or_three_of_four_disks` runs its commands. A review of it found two faults. It ended at health, before the history had
+[The page on backups](../../docs/operate/backups.md) now exists, and `test_no_payment_is_lost_with_one_two_or_three_of_four_disks` runs its commands. A review of it found two faults. It ended at health, before the history had
 come back, and it told the operator to delete the old data folder, which may hold the only copy of some. It now waits for `tallyrun_missing_heights` to be 0, and moves that folder aside. The test runs both.
 
 `every_disk_is_replaced_as_the_runbook_says_while_payments_go_on` replaces four disks in turn under a light load, and reads the whole chain from each. It failed before [D1](d1-false-zero.md) was fixed.

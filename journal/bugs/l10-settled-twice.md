@@ -12,7 +12,7 @@ One gap is older: `tallyrun instruct` took its validity from the clock by defaul
 
 **Cause.** The time after which the ledger may forget a trade was a field that a member could change, while still naming the same trade.
 
-**Fix.** The field is gone. The time is now [part of the trade's id](../../docs/ledger.md#sending-an-instruction-again), as in `T-1@1803902400000`. No trade begins after
+**Fix.** The field is gone. The time is now [part of the trade's id](../../docs/reference/ledger.md#sending-an-instruction-again), as in `T-1@1803902400000`. No trade begins after
 its date, and one that has ended is remembered until then, so such an id settles once ever. An id without a date is remembered exactly as at 732dbe8.
 
 | Way of sending again | Why it settles once |

@@ -9,7 +9,7 @@ suspension, and an accomplice took all of it in the block that reinstated the me
 reinstatement, which is a race that the accomplice wins.
 
 **Fix.** A suspended member can `cancel`, `revoke_mandate` and `freeze` if its recovery key signs as well
-(`Registry::consent_to_protect`). [The runbook](../../docs/ledger.md#after-a-theft) does that before the reinstatement, and now names
+(`Registry::consent_to_protect`). [The runbook](../../docs/reference/ledger.md#after-a-theft) does that before the reinstatement, and now names
 the mandates.
 
 **Tests.** The three of `crates/state/tests/state/theft.rs`. All failed before the fix.

@@ -19,6 +19,6 @@ The settler promises to do neither.
 
 Both members can consent to that order: a `settle` of the loss by hand frees the rest.
 
-**Fix.** [A line](../../docs/clearing.md#lines-and-cover) binds only the member, and `--trust` names the house, so the loss goes first and alone. Without a line, over 950 due nets of two members are [a limit](../../docs/limits.md), and the settler's log names them.
+**Fix.** [A line](../../docs/connect/clearing.md#lines-and-cover) binds only the member, and `--trust` names the house, so the loss goes first and alone. Without a line, over 950 due nets of two members are [a limit](../../docs/start/limits.md), and the settler's log names them.
 
 **Tests.** `any_number_of_funded_gains_settle_beside_a_loss_that_has_no_parts`, and `test_a_thousand_gains_settle_beside_a_loss_that_has_no_parts` in `tests/test_house.py`.

@@ -32,6 +32,6 @@ A house with little cash can lock more than that: [with the large day's prices t
 
 **Why it was undone.** Those days misled us. On a tester's, [the rule left up to all of a funded day due](../settler.md#an-attempt-that-was-undone), and let a member put off its own loss for a cent.
 
-**Fix.** [A line](../../docs/clearing.md#lines-and-cover) values every asset at the creditor's prices. Without a line, the settler settles all of two members' due nets or none.
+**Fix.** [A line](../../docs/connect/clearing.md#lines-and-cover) values every asset at the creditor's prices. Without a line, the settler settles all of two members' due nets or none.
 
 **Tests.** `test_no_loss_is_so_well_disguised_that_the_gain_is_paid` in `tests/test_house.py`, and `test_a_loss_at_a_wrong_price_holds_a_gain_back_in_a_thin_market_too` without a line.

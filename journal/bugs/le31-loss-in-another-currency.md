@@ -13,6 +13,6 @@ Paying both in proportion would also be safe at every rate. But the rule binds b
 
 **Why it was undone.** Ordinary funded days in two currencies then left 35% to 65% of their value due. [The numbers](../settler.md#an-attempt-that-was-undone).
 
-**Fix.** [A line](../../docs/clearing.md#lines-and-cover) has one cover for all currencies. Without a line, the settler settles all of two members' due nets or none.
+**Fix.** [A line](../../docs/connect/clearing.md#lines-and-cover) has one cover for all currencies. Without a line, the settler settles all of two members' due nets or none.
 
 **Tests.** `test_no_loss_is_so_well_disguised_that_the_gain_is_paid` in `tests/test_house.py`, and `a_gain_waits_for_a_debt_in_another_currency` in `crates/settler`.

@@ -13,6 +13,6 @@ State: fixed
 **Why no settler can close it.** If the shares are worth 40,000 and 80,000, the same bytes are an honest member's funded sale beside its fail. So the rule would have to hold back every such sale and purchase, and two members' nets would all end in one set or not at all.
 Over 950 of them could then never settle, even with all funds there, and none could settle in parts. It takes prices from somebody who is trusted.
 
-**Fix.** [A line](../../docs/clearing.md#lines-and-cover) gives every obligation a worth, whatever it looks like. Without a line, the settler settles all of two members' due nets or none.
+**Fix.** [A line](../../docs/connect/clearing.md#lines-and-cover) gives every obligation a worth, whatever it looks like. Without a line, the settler settles all of two members' due nets or none.
 
 **Tests.** `test_no_loss_is_so_well_disguised_that_the_gain_is_paid` in `tests/test_house.py`, and `a_gain_that_looks_like_a_sale_waits_for_a_loss_that_looks_like_a_purchase` in `crates/settler`.

@@ -18,6 +18,6 @@ State: fixed
 **Why no settler can close it.** Three who falsify a price beside two honest ones give the same events as three honest ones beside two who falsify it. So only distrust of all prices helps, and that leaves a funded day unsettled.
 Even then the three could book the gain as a sale, which is [LE32](le32-gain-that-looks-like-a-trade.md).
 
-**Fix.** [A line](../../docs/clearing.md#lines-and-cover) goes by the creditor's prices, in which members have no vote. Without a line, the settler settles all of two members' due nets or none.
+**Fix.** [A line](../../docs/connect/clearing.md#lines-and-cover) goes by the creditor's prices, in which members have no vote. Without a line, the settler settles all of two members' due nets or none.
 
 **Tests.** `test_no_loss_is_so_well_disguised_that_the_gain_is_paid` in `tests/test_house.py`, and `a_gain_waits_for_a_loss_at_a_price_that_most_counterparties_have_falsified` in `crates/settler`.

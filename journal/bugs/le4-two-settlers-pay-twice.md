@@ -9,7 +9,7 @@ State: fixed
 **Cause.** Each settler kept a balance of what a member may still be paid, and counted only its own envelopes against it. A leg says how much to move, and not from what remainder, so a block later the rival's part was valid again.
 [LE1](le1-price-forgotten.md), [LE5](le5-failed-sale-frees-a-gain.md) and [S1](s1-one-liar-frees-a-gain.md) broke the same rule, so we replaced it.
 
-**Fix.** [The cover](../../docs/clearing.md#gains-and-losses), in `cover.rs`. Each set pays for what it takes, so nothing is left for two settlers to count.
+**Fix.** [The cover](../../docs/connect/clearing.md#gains-and-losses), in `cover.rs`. Each set pays for what it takes, so nothing is left for two settlers to count.
 The options were first tried in a small model in Python, with two settlers, restarts, repeats, a liar and pruning:
 
 | Rule | Seeds of the model that break it |

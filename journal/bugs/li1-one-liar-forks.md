@@ -14,7 +14,7 @@ with 384 made-up blocks. Its victim voted for a child of B, which committed B, a
 
 **Fix.** `Rules::vote` compares the parent's view with the highest QC, and rule 2 says so. `BlockTree::vouch_for` marks no block above
 that QC. Either alone prevents the fork. Eight more premises held by convention alone, and
-[the protocol](../../docs/protocol.md#what-the-proof-assumes) now lists how `safety/` keeps each.
+[the protocol](../../docs/internals/protocol.md#what-the-proof-assumes) now lists how `safety/` keeps each.
 
 **Options for the walk.**
 

@@ -9,7 +9,7 @@ and the config of epoch 0. Six newcomers were running and in reach. The three vo
 did not pass on. With only the relay mended, one more run did not fork, so we have not seen the first cause do it alone.
 
 **Fix, tests and cost.** They are on [C1's page](c1-second-chain.md), under the attempt that failed. The schedule has been clean since. That is a race which the proofs now win, and
-[what is left](../../docs/reconfiguration.md#old-disks-across-epochs) still holds.
+[what is left](../../docs/internals/reconfiguration.md#old-disks-across-epochs) still holds.
 
 **Review.** The test of the silent link fails with that rule taken out. But with the offers to silent seats switched off altogether, both tests with real validators that hand over proofs still passed, since the
 slower round of all addresses does so too. `a_silent_seat_is_offered_the_proofs_more_often_than_its_turn_comes` now fails for that. The race itself was not played again. By a reading, silence,

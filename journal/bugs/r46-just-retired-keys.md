@@ -4,7 +4,7 @@ State: fixed
 
 **How it showed.** A review of [R8](r8-two-retired-keys.md) confirmed two cases, each with two keys of four and a reader that has not heard of the epoch's end.
 Within `max_age` of that end, the keys stated the expiry of an envelope that had settled, and repeated a certificate of a block after its expiry. The client said `Expired`.
-And `tallyrun verify` accepted their statements at any time. Both take more misused keys than [assumption A6](../../docs/promises.md) allows.
+And `tallyrun verify` accepted their statements at any time. Both take more misused keys than [assumption A6](../../docs/start/promises.md) allows.
 
 **Cause.** Only f+1 keys signed anything about the envelope. A certificate shows that the epoch lasted until its block, and no longer.
 

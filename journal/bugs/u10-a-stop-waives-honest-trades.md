@@ -15,7 +15,7 @@ State: fixed
 | Refuse to sign the stop | Built for the command line. An SDK signs without a network, and an obligation's id is a hash that does not show whether it is a net |
 | Book the honest part anew, linked to the stop | A `book` needs the other member, or a venue of its choice, and a suspended member can sign none |
 | Settle the honest part first | A part is the same share of both amounts, so it pays that share of the thief's trade too. It also needs both members |
-| Send a `freeze` instead | It gives up nothing, and is what [the runbook](../../docs/ledger.md#after-a-theft) says. But it stops the whole account, so no SDK may sign it in a stop's place |
+| Send a `freeze` instead | It gives up nothing, and is what [the runbook](../../docs/reference/ledger.md#after-a-theft) says. But it stops the whole account, so no SDK may sign it in a stop's place |
 
 **Fix.** Under protocol 3 a stop gives up nothing of a net, unless its linked group has the other member's mark. It stays so under protocol 2.
 

@@ -22,7 +22,7 @@ Counting every open purchase would hold all gains of a member that trades each d
 **Why no settler can close it.** Take two members with the same gain. One books nothing more, and the other books its loss in the block after the gain is paid. Up to that block their histories are the same, and the first must be paid.
 An envelope that expires early changes nothing about that. A hold therefore costs the honest their settlement, and costs a cheat one block's wait. It takes margin that the ledger holds at the booking.
 
-**Fix.** [A line](../../docs/clearing.md#lines-and-cover) counts open obligations, and the ledger checks a later loss when it is booked. That also stops an accomplice without funds from taking the loss, which made 0.4.1 pay 1,000.00 of the house's cash.
-Between members that have chosen to have no line, both are [limits](../../docs/limits.md).
+**Fix.** [A line](../../docs/connect/clearing.md#lines-and-cover) counts open obligations, and the ledger checks a later loss when it is booked. That also stops an accomplice without funds from taking the loss, which made 0.4.1 pay 1,000.00 of the house's cash.
+Between members that have chosen to have no line, both are [limits](../../docs/start/limits.md).
 
 **Tests,** in `tests/test_house.py`: `test_a_gain_stays_as_cover_for_a_loss_that_falls_due_later`, `test_a_loss_that_is_booked_after_the_gain_has_gone_needs_cover_of_its_own` and `test_an_accomplice_without_funds_cannot_take_the_loss`.

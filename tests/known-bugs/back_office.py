@@ -297,7 +297,7 @@ def gist(path):
 
 
 class Office:
-    """One member's folders and export, as in docs/iso20022.md."""
+    """One member's folders and export, as in docs/connect/iso20022.md."""
 
     def __init__(self, world, member):
         self.world, self.member, self.url, self.seen = world, member, None, set()

@@ -1,4 +1,4 @@
-"""The rules of lines, prices, pledges and close-outs, as that section of docs/ledger.md has them."""
+"""The rules of lines, prices, pledges and close-outs, as that section of docs/reference/ledger.md has them."""
 import collections
 
 from wire import *

@@ -1,4 +1,4 @@
-"""Judges the promise that the settlers pay no member its gains before its losses, by the certified events and docs/clearing.md.
+"""Judges the promise that the settlers pay no member its gains before its losses, by the certified events and docs/connect/clearing.md.
 Between two members without a line, a set has all of their due nets whole, or none."""
 import collections
 

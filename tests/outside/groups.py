@@ -1,4 +1,4 @@
-"""Sends envelopes, or asks about them, as "Groups" in docs/wire.md has it, and gives each the answer that it would have had alone."""
+"""Sends envelopes, or asks about them, as "Groups" in docs/reference/wire.md has it, and gives each the answer that it would have had alone."""
 import asyncio
 import struct
 

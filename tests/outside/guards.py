@@ -1,4 +1,4 @@
-"""The rules of `turn` and `once`, from "Running once" in docs/ledger.md alone."""
+"""The rules of `turn` and `once`, from "Running once" in docs/reference/ledger.md alone."""
 import collections
 
 from wire import *

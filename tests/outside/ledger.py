@@ -1,4 +1,4 @@
-"""The serial ledger, from docs/ledger.md alone."""
+"""The serial ledger, from docs/reference/ledger.md alone."""
 import collections
 
 from cover import Cover

@@ -1,4 +1,4 @@
-"""The rules of obligations, from that section of docs/ledger.md alone."""
+"""The rules of obligations, from that section of docs/reference/ledger.md alone."""
 import collections, copy
 
 from wire import *

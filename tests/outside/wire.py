@@ -1,4 +1,4 @@
-"""The bytes that clients send and get, from docs/wire.md alone."""
+"""The bytes that clients send and get, from docs/reference/wire.md alone."""
 import collections, json, re, struct
 
 from blake3 import blake3

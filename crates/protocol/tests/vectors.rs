@@ -1,4 +1,4 @@
-//! Pins the formats of docs/wire.md to `vectors.json`, which every SDK tests itself against.
+//! Pins the formats of docs/reference/wire.md to `vectors.json`, which every SDK tests itself against.
 //!
 //! To change a format on purpose, run this with `WRITE_VECTORS=1`.
 

@@ -1,4 +1,4 @@
-//! A reading of `docs/ledger.md`, `governors.md` and `epochs.md`: every rule, one transaction at a time.
+//! A reading of `docs/reference/ledger.md`, `governors.md` and `epochs.md`: every rule, one transaction at a time.
 //!
 //! Serial and parallel execution share the ledger's code, and so do all validators, so comparing them
 //! cannot find a wrong rule. This shares none of it. The state's tests, the soak and the checker of runs all

@@ -1,4 +1,4 @@
-//! Who pays for an envelope, and what it counts against that quota, by the table in docs/ledger.md.
+//! Who pays for an envelope, and what it counts against that quota, by the table in docs/reference/ledger.md.
 
 use tallyrun_protocol::{Decision, Envelope, Transaction};
 

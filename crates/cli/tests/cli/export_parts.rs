@@ -101,7 +101,7 @@ fn each_instruction_shows_what_became_of_it_and_each_side_its_own_reference() {
          102|THEIRS|-5.00\n102|THEIRS|10\n102|B-FIRST|10\n102|E-AGAIN|10"
     );
     assert!(query(BALANCES) == ledger(&shell, 1_100).0);
-    for example in include_str!("../../../../docs/export.md").split("```sql").skip(1) {
+    for example in include_str!("../../../../docs/connect/export.md").split("```sql").skip(1) {
         query(example.split_once("```").unwrap().0);
     }
 }
@@ -121,7 +121,7 @@ fn the_guides_query_tells_the_first_side_why_its_trades_wait() {
         }
     }
     export_all(&shell, &postgres, "--member 0");
-    let guide = include_str!("../../../../docs/integrating.md");
+    let guide = include_str!("../../../../docs/connect/integrating.md");
     let (query, _) = guide.split_once("```sql").unwrap().1.split_once("```").unwrap();
     assert_eq!(
         postgres.query(query).unwrap(),

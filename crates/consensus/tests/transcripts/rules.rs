@@ -1,4 +1,4 @@
-//! The numbered rules of `docs/protocol.md`.
+//! The numbered rules of `docs/internals/protocol.md`.
 
 use tallyrun_consensus::{Action, Certificates, Event, Message, Recovered};
 use tallyrun_protocol::{Height, Tip, Urgency, View};

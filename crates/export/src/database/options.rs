@@ -173,7 +173,7 @@ impl Setting {
     fn refusal(&self) -> Error {
         Error::Setting(format!(
             "{} is set, and the export cannot do what it asks; unset it, and see \"Connecting\" in \
-             docs/export.md for what to use instead",
+             docs/connect/export.md for what to use instead",
             self.source
         ))
     }

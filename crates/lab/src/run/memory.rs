@@ -1,4 +1,4 @@
-//! The memory that docs/operating.md tells an operator to plan for, and what a run took beside it.
+//! The memory that docs/operate/operating.md tells an operator to plan for, and what a run took beside it.
 
 use super::findings::Findings;
 use tallyrun_rulebook::Census;

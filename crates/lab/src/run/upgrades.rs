@@ -1,4 +1,4 @@
-//! Takes a run's validators to the next release, in the way that `docs/upgrading.md` tells operators to.
+//! Takes a run's validators to the next release, in the way that `docs/operate/upgrading.md` tells operators to.
 //!
 //! The old build is the lab itself. The next is the same source with the feature `next-protocol`.
 

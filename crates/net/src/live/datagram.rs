@@ -1,4 +1,4 @@
-//! The bytes of a datagram: a header, and then records. `docs/links.md` has the layout.
+//! The bytes of a datagram: a header, and then records. `docs/internals/links.md` has the layout.
 
 use std::cell::RefCell;
 
@@ -281,7 +281,7 @@ mod tests {
         parse(datagram)?.1.collect()
     }
 
-    /// Validators of different releases must understand each other (`docs/upgrading.md`).
+    /// Validators of different releases must understand each other (`docs/operate/upgrading.md`).
     #[test]
     fn the_bytes_of_records_and_of_parity_never_change() {
         let hex = |bytes: &[u8]| String::from_iter(bytes.iter().map(|it| format!("{it:02x}")));

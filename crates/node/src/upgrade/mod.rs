@@ -1,4 +1,4 @@
-//! What lets a network change its software without stopping. `docs/upgrading.md` has the procedure.
+//! What lets a network change its software without stopping. `docs/operate/upgrading.md` has the procedure.
 //!
 //! Each validator tells its peers which [release](releases) it runs, and declares on
 //! the ledger the newest protocol version that it supports. From those declarations follows the

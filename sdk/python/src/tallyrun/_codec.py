@@ -2,7 +2,7 @@
 
 A dataclass is its fields in order, a union or an enum is numbered by position, and
 ``tuple[T, ...]`` is a list. A class with another form has ``_write`` and ``_read``. See "Canonical
-bytes" in docs/wire.md.
+bytes" in docs/reference/wire.md.
 """
 
 import dataclasses

@@ -1,6 +1,6 @@
 """The largest block that the rules allow, and the limits on answers that follow from it.
 
-See "Limits on answers" in docs/wire.md.
+See "Limits on answers" in docs/reference/wire.md.
 """
 
 MAX_TRANSACTIONS = 524_288

@@ -1,6 +1,7 @@
 """Lines, prices and pledges, by which a member secures what another owes it.
 
-Values are whole numbers in the unit of the creditor's prices. See "Cover" in docs/ledger.md.
+Values are whole numbers in the unit of the creditor's prices. See "Cover" in
+docs/reference/ledger.md.
 """
 
 from dataclasses import dataclass

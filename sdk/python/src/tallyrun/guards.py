@@ -1,4 +1,7 @@
-"""A party's series and used ids, with their proofs. See "Running once" in docs/ledger.md."""
+"""A party's series and used ids, with their proofs.
+
+See "Running once" in docs/reference/ledger.md.
+"""
 
 from dataclasses import dataclass
 from typing import Annotated

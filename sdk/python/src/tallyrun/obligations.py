@@ -1,4 +1,4 @@
-"""What two accounts owe each other on a date. See "Obligations" in docs/ledger.md."""
+"""What two accounts owe each other on a date. See "Obligations" in docs/reference/ledger.md."""
 
 import enum
 from dataclasses import dataclass

@@ -4,7 +4,7 @@ use std::fmt;
 
 use clap::ValueEnum;
 
-/// Each is also an invariant or a bound of `docs/liveness.md`, which a seed fails by breaking.
+/// Each is also an invariant or a bound of `docs/internals/liveness.md`, which a seed fails by breaking.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Aim {
     /// Make an honest validator time out in an honest leader's view, or keep its block from the chain.

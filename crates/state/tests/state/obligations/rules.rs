@@ -1,4 +1,4 @@
-//! What docs/ledger.md says of obligations.
+//! What docs/reference/ledger.md says of obligations.
 
 use super::*;
 

@@ -1,6 +1,6 @@
 package org.tallyrun;
 
-/** What became of one transaction. {@code docs/ledger.md} says when each applies. */
+/** What became of one transaction. {@code docs/reference/ledger.md} says when each applies. */
 public enum Outcome {
   SETTLED,
   UNKNOWN_ACCOUNT,

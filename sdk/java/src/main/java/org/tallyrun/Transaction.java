@@ -8,7 +8,7 @@ import java.time.Instant;
 import java.util.List;
 
 /**
- * What a party can ask of the ledger. {@code docs/ledger.md} has the rules, and who must sign each.
+ * What a party can ask of the ledger. {@code docs/reference/ledger.md} has the rules, and who must sign each.
  *
  * <p>One that makes no sense in any state, such as a transfer of nothing, is refused when it is
  * signed.
