@@ -24,7 +24,7 @@ fuzz_target!(|input: ([u8; 256], u8, u8, Vec<Edit>)| {
         signature: Signature([0; 64]),
     });
     let message = PeerMessage::Consensus(Epoch(0), Message::Batch(batch));
-    let frame = message.frame_for(99);
+    let frame = message.clone().packed_for(99).frame();
     assert_eq!(receive(&frame).unwrap().frame(), message.frame());
     if let Some(damaged) = receive(&edited(frame.into(), &edits)) {
         assert!(damaged.frame().len() <= Message::MAX_LOAD_BYTES);

@@ -28,6 +28,11 @@ impl Sender {
         self.enqueue(to.0..=to.0, &frame, urgency);
     }
 
+    /// Sends to each of these peers.
+    pub fn send_to_each(&self, to: &[ValidatorId], frame: Bytes, urgency: Urgency) {
+        self.enqueue(to.iter().map(|peer| peer.0), &frame, urgency);
+    }
+
     /// Sends to every validator but ourselves.
     pub fn broadcast(&self, frame: Bytes, urgency: Urgency) {
         let validators = self.shared.exchange.lock().peers.len() as u16;

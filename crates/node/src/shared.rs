@@ -8,7 +8,7 @@
 //! | `config`, the API's certificate | the process's main thread, on SIGHUP | `epochs`, `api` |
 //! | `node_status` | `ordering` | `api`, `epochs` |
 //! | `epochs` | `ordering` | `api`, `execute`, `transfer`, `backfill`, `epochs` |
-//! | `releases` | `ordering` | `api` |
+//! | `releases` | `ordering` | `api`, and whoever holds the `Post` |
 //! | `registry` | `execute` | `api` |
 //! | `snapshot_search` | `transfer` | `api` |
 //!
@@ -40,6 +40,7 @@ use crate::{
     api,
     certification::Certification,
     execution::{self, latest::Latest, queue::ExecutionQueue, sigverify::SigVerify},
+    frames::post::Post,
     metrics::Metrics,
     ordering,
     reload::Reloader,
@@ -86,6 +87,7 @@ pub(crate) fn deal(
     let (pruning_trouble, mending_trouble) = (Writer::default(), Writer::default());
     let registry = Writer::new(Arc::new(Registry::new(&genesis)?));
     let releases = Releases::default();
+    let post = Post { links: links.clone(), releases: releases.reader(), epochs: known.clone() };
     let latest = Arc::<Mutex<Latest>>::default();
 
     let sigverify = Arc::new(SigVerify::new(&genesis, &config.execution)?);
@@ -139,6 +141,7 @@ pub(crate) fn deal(
             epochs,
             me,
             links: links.clone(),
+            post: post.clone(),
             node_status,
             releases,
             stop: stop.clone(),

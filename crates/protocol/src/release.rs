@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::NEWEST_PROTOCOL;
 
-/// A validator's own word on its software. It is for people to read: what decides whether the
-/// protocol may be raised is what validators have declared on the ledger.
+/// A validator's own word on its software. It is for people to read, and tells its peers which frames it
+/// knows. What decides whether the protocol may be raised is what validators have declared on the ledger.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Release {
     /// Such as `0.3.0`.

@@ -3,6 +3,8 @@
 pub mod backfill;
 #[cfg(feature = "next-protocol")]
 mod compact_batch;
+pub(crate) mod dialect;
 pub(crate) mod packed;
 pub(crate) mod peer_message;
+pub(crate) mod post;
 pub mod snapshots;

@@ -11,6 +11,7 @@ use tallyrun_protocol::{
 
 use super::{
     backfill,
+    dialect::Dialect,
     packed::Packed,
     snapshots::{Reply, Request},
 };
@@ -45,6 +46,38 @@ pub(crate) enum BadFrame {
 }
 
 impl PeerMessage {
+    /// The first that has this kind. A new kind goes last in its enum, and gets the newest dialect.
+    pub fn dialect(&self) -> Dialect {
+        match self {
+            Self::Consensus(_, message) => match MessageKind::from(message) {
+                MessageKind::Proposal
+                | MessageKind::Vote
+                | MessageKind::Timeout
+                | MessageKind::Certificates
+                | MessageKind::Endorsement
+                | MessageKind::Batch
+                | MessageKind::LaneAcks
+                | MessageKind::Probe
+                | MessageKind::ProbeReply
+                | MessageKind::FetchBlocks
+                | MessageKind::Blocks
+                | MessageKind::FetchBatches
+                | MessageKind::Batches
+                | MessageKind::FetchEpochs
+                | MessageKind::Epochs
+                | MessageKind::Beat => Dialect::Release0_4,
+            },
+            Self::SnapshotRequest(_)
+            | Self::SnapshotReply(_)
+            | Self::BackfillRequest(_)
+            | Self::BackfillReply(_)
+            | Self::Release(_)
+            | Self::Packed(_) => Dialect::Release0_4,
+            #[cfg(feature = "next-protocol")]
+            Self::CompactBatch(..) => Dialect::Release0_5,
+        }
+    }
+
     /// Whether an honest frame of its kind can be this long, which its first bytes tell. Decoding the
     /// longest page of blocks would hold up the thread, so one counts only if it `was_asked_for`.
     pub fn fits(frame: &[u8], seats: usize, was_asked_for: impl FnOnce() -> bool) -> bool {
@@ -102,12 +135,10 @@ impl PeerMessage {
         codec::encode(self).into()
     }
 
-    /// The same, but packed if that pays with so many peers.
-    pub fn frame_for(&self, peers: usize) -> Bytes {
-        let frame = self.frame();
+    /// A batch is packed if that pays with so many peers.
+    pub fn packed_for(self, peers: usize) -> Self {
         let is_batch = matches!(self, Self::Consensus(_, Message::Batch(_)));
-        let packed = is_batch.then(|| Packed::of(&frame, peers)).flatten();
-        packed.map_or(frame, |packed| Self::Packed(packed).frame())
+        is_batch.then(|| Packed::of(&self.frame(), peers)).flatten().map_or(self, Self::Packed)
     }
 
     /// The batch that it holds if it is packed, and else itself.
@@ -150,11 +181,11 @@ mod tests {
         let page = batches(&[60_000; 2]);
         let PeerMessage::Consensus(epoch, Message::Batches(both)) = &page else { unreachable!() };
         let batch = PeerMessage::Consensus(*epoch, Message::Batch(both[0].clone()));
-        let frame = batch.frame_for(99);
+        let frame = batch.clone().packed_for(99).frame();
         assert!(frame.len() < 1_000);
         assert_eq!(PeerMessage::parse(&frame).unwrap().unpacked().unwrap().frame(), batch.frame());
 
-        assert_eq!(page.frame_for(99), page.frame());
+        assert_eq!(page.clone().packed_for(99).frame(), page.frame());
         assert!(PeerMessage::Packed(Packed::of(&page.frame(), 99).unwrap()).unpacked().is_none());
     }
 
