@@ -91,7 +91,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $value | humanizePercentage }} of the packets from {{ $labels.instance }} to validator {{ $labels.peer }} are lost"
-          runbook: docs/internals/links.md#for-operators
+          runbook: docs/operate/operating.md#the-links
 
       - alert: TallyrunUplinkFull
         expr: max_over_time(tallyrun_uplink_backlog_seconds[30s]) > 0.2
@@ -99,7 +99,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} refuses submissions because its uplink is full"
-          runbook: docs/internals/links.md#how-fast-a-link-sends
+          runbook: docs/operate/operating.md#the-links
 
       - alert: TallyrunDiskFilling
         expr: predict_linear(tallyrun_disk_free_bytes[1h], 24 * 3600) < 0

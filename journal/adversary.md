@@ -7,7 +7,7 @@ design that was tested in the same way would have had the same kind of holes.
 **The answer.** The simulator has an adversary that knows no attack. It draws strategies from a few generic moves, measures
 the harm against [the stated bounds](../docs/internals/liveness.md#the-bounds), and varies what did most. It finds the core of all three
 attacks in the old code. In the new code it found four ways to make an honest turn fail or its results late, and one bound
-that was wrong. [Testing](../docs/internals/testing.md#the-adversary) says how to run it.
+that was wrong. [Testing](../crates/lab/SIMULATOR.md#the-adversary) says how to run it.
 
 ## How it lies
 
@@ -90,7 +90,7 @@ it. A liar who provokes one fetch can hide up to 6Δ of other delay from this ch
 ## What the scripted liars cost
 
 The scripts were written against the old design, and several did little to the new one. Most now also send their votes and
-endorsements too late to help, and five have [new tricks](../docs/internals/testing.md#liars). With `forecast` at 100 validators, the worst
+endorsements too late to help, and five have [new tricks](../crates/lab/SIMULATOR.md#liars). With `forecast` at 100 validators, the worst
 honest validator's p99 in ms went as follows. The two columns are from before and after the fixes above, and have different
 orders of leaders, so a difference of a tenth means nothing.
 

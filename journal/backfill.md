@@ -5,7 +5,7 @@ and so a network could lose its history without anybody choosing to prune.
 
 **The answer.** A background thread fetches
 what was skipped, from the top down, and checks it by its hashes without executing it.
-[Storage](../docs/internals/storage.md#filling-in-skipped-history) describes how it works.
+[Storage](../crates/store/README.md#filling-in-skipped-history) describes how it works.
 
 ## How we knew
 

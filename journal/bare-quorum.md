@@ -9,7 +9,7 @@ leaders *cautious*, which meant that they ordered in every lane only what the vo
 ordered batches that the dead had half sent. We mended the last two, and got 1,752 ms.
 
 **Since then,** caution is gone, and [each lane is judged by itself](liveness.md#what-was-deleted). A silent author's
-lane still waits for acknowledgements, as decided here. TCP is gone too, and [the links](../docs/internals/links.md) now repair a
+lane still waits for acknowledgements, as decided here. TCP is gone too, and [the links](../crates/net/README.md) now repair a
 lost packet without a round trip.
 
 ## What happened in the worst run

@@ -130,7 +130,7 @@ expected failure. Where a seed is named, the old limit was put back and run. The
 | Links: a line too small for all | Slowed at some moment of 5 s | Replaced | The links now try a higher rate between slowdowns, so the last moment was chance. It must hold in each of three such stretches, with a backlog, which alone makes the line count as full |
 | Links: 20,000 bulk frames | 3 s became two minutes | Strict | `bulk_frames_are_read_however_the_packets_split_them` is back as it was |
 | Links: a vote's median wait on a full line | 20 ms went with the routers' marks | Replaced | No marks are read any more. The 50 ms without them have not moved |
-| Links: the longest frame needs no round trip | It holds for 19 seeds in 20 | Replaced | Reed-Solomon is gone, and [a group now survives one loss](../docs/internals/links.md). The test has one seed, as it always had. So it is as strict, but the links repair less |
+| Links: the longest frame needs no round trip | It holds for 19 seeds in 20 | Replaced | Reed-Solomon is gone, and [a group now survives one loss](../crates/net/README.md). The test has one seed, as it always had. So it is as strict, but the links repair less |
 | Links: a flood of handshakes displaces only its own | Deleted | Replaced | Nothing is displaced any more. Three tests in `quic/admission.rs` keep a validator its handshake against one address, f peers and forged sources |
 | `a_handshake_that_hangs_is_given_up` | It completed | Strict | See above |
 | What the fuzzer lets a link send | 6.5 times became 8.5 | Replaced | An urgent frame goes four times under heavy loss, where it went twice |

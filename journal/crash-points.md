@@ -5,7 +5,7 @@ good.
 
 **The answer.** The lab now watches a validator's system calls from outside, and kills it before each one that
 snapshots, state transfer, the filling of gaps and pruning make. It finds the first version's stalls, and
-today's code recovered from every kill. [The lab's manual](../docs/internals/lab.md#crash-points) says how to run it.
+today's code recovered from every kill. [The lab's manual](../crates/lab/README.md#crash-points) says how to run it.
 
 ## Why random kills miss
 

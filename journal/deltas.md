@@ -5,7 +5,7 @@ on two threads: 106 s (`huge-restart`, at 9f4fade). A new disk with 100 million 
 again: 66 s, in twice the memory (`large-join`).
 
 **The decision.** A delta of the changed holdings is sealed every five seconds. A state is loaded, and served to peers, one chunk at a time: the snapshot's chunk with
-each delta's patch for it. [Storage](../docs/internals/storage.md#deltas) has the rules.
+each delta's patch for it. [Storage](../crates/store/README.md#deltas) has the rules.
 
 ## What a delta is made of
 

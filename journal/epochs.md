@@ -65,7 +65,7 @@ A client with only the genesis verified 100 changes of 100 validators, 1.5 MB, a
 (`cargo test -p tallyrun-protocol --test epochs -- --nocapture`, at a1c3ac5). The size grows with every epoch, since each
 proof repeats the whole record. Sending only what differs would be the next step.
 
-[The simulator's results](../docs/internals/testing.md#changes-of-epoch) are with the other tests.
+[The simulator's results](../crates/lab/SIMULATOR.md#changes-of-epoch) are with the other tests.
 
 A network that never changes its epoch pays nothing that we could measure. These are `scenarios/regional.toml --seconds 30`, the main job
 on 16 validators, just before and just after epochs arrived. The two alternated on the otherwise quiet machine, with seeds 1 and 2.

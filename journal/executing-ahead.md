@@ -12,7 +12,7 @@ with the second. No message is added, and clients check the same bytes as before
 and a state that can be undone.
 
 [The protocol](../docs/internals/protocol.md#the-rules) has the rule and its proof, and
-[Execution](../docs/internals/execution.md#executing-ahead-of-the-commit) the mechanics. They arrived in 4fffa93 (undoing),
+[Execution](../crates/executor/README.md#executing-ahead-of-the-commit) the mechanics. They arrived in 4fffa93 (undoing),
 37ca5d6 (the rule), de4d724 (the validator) and c801805 (the model checker).
 
 ## What else could have shortened the wait
@@ -57,7 +57,7 @@ can arrange that. So [the bound](../docs/internals/liveness.md#the-bounds) is st
 ## Checking the rule
 
 The first argument for the rule left out restarts and lost disks. A random simulator is also poor at finding forks,
-which need a broken rule and then a rare schedule. So we added [a model checker](../docs/internals/testing.md#the-model-checker)
+which need a broken rule and then a rare schedule. So we added [a model checker](../crates/model/README.md)
 that explores every run of four validators for a few views. It has no model of the rules, which could drift from the
 code. It asks the validator's own `rules.rs`. `experiments/weakened-rules/run.py` breaks rule 7 in eight ways, and fails
 unless each is caught.

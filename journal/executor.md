@@ -8,7 +8,7 @@ also stay fast although one market account is in 30% of all trades and can run d
 *need* ("at least 500") and a *change* ("minus 500"), so that payments from one account do not conflict. Only
 transactions on a balance that could run short are then validated in order. On 32 threads this is 5.5 times as fast as
 the serial loop on the market's workload, where textbook Block-STM is slower than the loop.
-[Execution](../docs/internals/execution.md#the-parallel-executor) describes how it works.
+[Execution](../crates/executor/README.md#the-parallel-executor) describes how it works.
 
 ## The options
 
@@ -32,7 +32,7 @@ run. One thread of ours *is* the serial loop, so its scatter, 0.86x to 1.29x ove
 
 ![Speed-up against threads for each workload](executor-speedup.png)
 
-In `uniform` the accounts are drawn evenly, and in `market` as in [the lab](../docs/internals/lab.md#what-is-measured). In
+In `uniform` the accounts are drawn evenly, and in `market` as in [the lab](../crates/lab/README.md#what-is-measured). In
 `all-hot` one account is in every trade, and in `dry` that account hovers at zero. In `chain` each payment spends the
 one before, `sweeps` is a chain of transactions that each read a balance, and `mixed` has every kind of transaction.
 

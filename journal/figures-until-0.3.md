@@ -4,7 +4,7 @@
 
 The number is **the worst member's p99**: for each member, the time within which 99% of its transactions went from the
 moment that it meant to send them until it had verified the certified result, and then the largest of those times.
-[The lab](../docs/internals/lab.md#what-is-measured) says how that is counted.
+[The lab](../crates/lab/README.md#what-is-measured) says how that is counted.
 
 A commit that is named here and is not in the repository lay between 732dbe8 and 150b927, and was folded into the latter.
 
@@ -102,7 +102,7 @@ These are the measured cases behind the [known issues](../docs/start/known-issue
 - 33 validators that flood another can still keep its honest peers' messages waiting for up to about 200 ms.
 - Among 40 validators on one machine, five kinds of gang other than slow leaders cost [2.6 to 7.6 s](#liars), and 100 validators that share one machine of 32 cores do not withstand them.
 - A stranger who sends handshakes from very many addresses can delay new links. After a line has really been full, the links take up to five
-  seconds to notice that it has grown, and a policer is handled well only if the operator [states its rate](../docs/internals/links.md#for-operators).
+  seconds to notice that it has grown, and a policer is handled well only if the operator [states its rate](../crates/net/README.md#for-operators).
   Unless it is stated, a TCP flow that starts on a full line gets a sixth to a half of its share.
 - Liars that ask for everything again can make a validator send 1.7 times as much, and [2.3 times](full-lines.md#what-lying-reports-could-do) within one building.
 - While liars use up their budgets, an honest peer that sends far more than most can [seem over its own](full-lines.md#what-lying-reports-could-do) for a moment. Its lane then waits for acknowledgements.
@@ -120,7 +120,7 @@ These are the measured cases behind the [known issues](../docs/start/known-issue
 - Payments between accounts with many securities can take [about three times](work.md#what-is-still-open) as long for their quota as ordinary envelopes do.
 - Liars who give large batches to a third of the honest validators can still [fail honest leaders' turns](overload.md#what-is-left) on lines of little bandwidth.
   While lines are full they can hold up an honest validator's lane by 5 s.
-- Liars who ask for history share the [budget for it](../docs/internals/storage.md#what-peers-are-sent) with those who catch up. A large snapshot then takes minutes, and on a chain
+- Liars who ask for history share the [budget for it](../crates/store/README.md#what-peers-are-sent) with those who catch up. A large snapshot then takes minutes, and on a chain
   far busier than 40,000 transactions a second a validator may not catch up until its peers raise the budget.
 - A hundred validators and their members [do not fit one machine](processor-time.md#a-hundred-validators-on-one-machine) of 32 cores at 40,000 transactions a second: the wait is 7 to 14 s.
 
@@ -176,7 +176,7 @@ healthy 1,304 ms became about 1,900. Each figure was taken at the commit that it
 | 300 | the same, from 10 s after 99 are killed | 40,000 | 2,000 | **2,240** | 3 | f0e36fb |
 
 These ran with 25 million accounts on separate machines, by `tallyrun-lab host scenarios/NAME.toml`
-([how](../docs/internals/lab.md#across-machines)). Every transaction was certified. A figure in bold misses its aim.
+([how](../crates/lab/README.md#across-machines)). Every transaction was certified. A figure in bold misses its aim.
 
 Other runs were worse. The crash of 33 gave 3,264 ms with a machine for each validator, before two of its
 [three causes](bare-quorum.md) were mended, and 300 validators gave 2,480 ms on more crowded machines.

@@ -1,6 +1,6 @@
 # The lab: load, and checking from outside
 
-**The problem.** [The lab](../docs/internals/lab.md) must keep a hundred validators busy for ten minutes with trades that really
+**The problem.** [The lab](../crates/lab/README.md) must keep a hundred validators busy for ten minutes with trades that really
 settle, check every answer although the records are spread over a hundred machines, and cut links between processes on
 one machine.
 
@@ -73,7 +73,7 @@ dialler and the port names the listener, in both directions, and two stateless r
 ## What real networks do
 
 Our first faults were clean: a cut that heals onto the same path, and a kill that resets its connections. A review then made
-recovery take 18 s with nothing but a longer route. The lab now has [such faults](../docs/internals/lab.md#the-emulator-of-packets). Three needed a choice.
+recovery take 18 s with nothing but a longer route. The lab now has [such faults](../crates/lab/README.md#the-emulator-of-packets). Three needed a choice.
 
 **A clock that steps.** `fast-clock` moves only the clock that dates blocks, so it missed a fault in the links, which compare the
 wall clock with the kernel's stamps on packets. A hook in the product would miss the next such reader too. A preloaded library

@@ -3,7 +3,7 @@
 At adf62e6 a link slowed down whenever its packets took 30 ms longer than they used to. A route that became 40 ms longer
 so halved the throughput for a minute, and 119,185 transactions expired. An outage that healed onto such a route cost 18 s,
 and a step of the clock had links crawl for 50 s. Nothing was full in any of these. Now every slowdown is a test, and is taken
-back if the queue or the loss does not answer to it. [The links' page](../docs/internals/links.md#how-fast-a-link-sends) has the rules.
+back if the queue or the loss does not answer to it. [The links' page](../crates/net/README.md#how-fast-a-link-sends) has the rules.
 
 The wrong guess behind the old rule was that a path's delay is a constant plus its queue. It was never modelled.
 

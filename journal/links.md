@@ -6,7 +6,7 @@ parity and at a rate. A loss then costs 10 ms and no bandwidth. With 100 validat
 waits are now about 1.1 s and 1.6 to 2.0 s. One case is not solved: [all uplinks being too small at once](#a-full-uplink).
 
 The rate controller and the Reed-Solomon code of this page have [since been replaced](links-rate.md).
-[The links' page](../docs/internals/links.md) describes the design, and [an older entry](links-cpu.md) how their CPU was
+[The links' page](../crates/net/README.md) describes the design, and [an older entry](links-cpu.md) how their CPU was
 kept low. Every wait below is the worst member's p99 in milliseconds under the `market` workload, from one run
 unless it says otherwise.
 
@@ -28,7 +28,7 @@ the first and not the second.
 
 ## The fault on one machine
 
-Before the links changed, [the emulator](../docs/internals/lab.md#the-emulator-of-packets) had to show the same fault. It
+Before the links changed, [the emulator](../crates/lab/README.md#the-emulator-of-packets) had to show the same fault. It
 does, with the TCP links of 6e8db80:
 
 | | Separate machines, 14c52b3 | The emulator, 6e8db80 |

@@ -7,7 +7,7 @@ nor the time to restart may grow with it.
 
 **The answer.** The plan was to take a library, and we ran that traffic through the candidates first. Each either wrote
 too much, grew with the history, or took the whole budget of CPU. So the log is our own: files that are only appended
-to, called *segments*, and for the index, sorted files of ids, called *runs*. [Storage](../docs/internals/storage.md#the-log)
+to, called *segments*, and for the index, sorted files of ids, called *runs*. [Storage](../crates/store/README.md#the-log)
 describes both.
 
 ## Measured

@@ -1,7 +1,7 @@
 # Opening what release 0.3.0 stored
 
 **The problem.** The fixtures of `formats` are a few heights of a validator's folder. They have no index on disk, no filled-in or pruned history, and nothing of a client or the export.
-A change to any of those could strand a real network with every test green. [The old network](../docs/internals/testing.md#the-old-network) is the answer.
+A change to any of those could strand a real network with every test green. [The old network](../tests/README.md#the-old-network) is the answer.
 
 ## Recorded once, or made in each run
 

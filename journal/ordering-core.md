@@ -90,5 +90,5 @@ In 8 of them every lane was full, and new work waited behind the old. So we made
 three blocks' worth was waiting in all lanes together. That left 2 slow seeds, both with f liars at work.
 
 That sum included liars' junk, with which seven of them could have capped every honest lane for good. It
-now leaves out the f fullest lanes, and the bound is two blocks' worth. [Testing](../docs/internals/testing.md) has
+now leaves out the f fullest lanes, and the bound is two blocks' worth. [How it is tested](../docs/internals/how-it-is-tested.md) has
 the count of seeds since.

@@ -1,6 +1,6 @@
 # Long runs of the tests, and what they found
 
-[Testing](../docs/internals/testing.md) says what each test checks. These runs are of earlier code, at the commits that they name.
+[How it is tested](../docs/internals/how-it-is-tested.md) says what each test checks. These runs are of earlier code, at the commits that they name.
 
 ## The simulator
 
@@ -122,7 +122,7 @@ broken**. The longest honest view took 5.3Δ of its 5.5, and the longest faulty 
 ## Real processes
 
 **The figures in this section are those of the first version, on a network that lost no packets.** Every fault scenario that
-[the lab](../docs/internals/lab.md#scenarios) then had, and each kind of liar, ran once at d223a53, with 4, 16 and 100 validators and 5,000 tx/s. **None of the 78 runs broke a promise or missed a limit.** They ran on
+[the lab](../crates/lab/README.md#scenarios) then had, and each kind of liar, ran once at d223a53, with 4, 16 and 100 validators and 5,000 tx/s. **None of the 78 runs broke a promise or missed a limit.** They ran on
 the Xeon of [the figures](figures-until-0.3.md#how-the-figures-were-taken), the small ones side by side. Times are in ms.
 
 | At 100 validators | Limit | Measured |

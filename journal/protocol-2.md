@@ -1,7 +1,7 @@
 # Protocol 2: the gate, the genesis, empty state and the export's format
 
 Release 0.3.0 could switch a network's version at an epoch, but nothing that computes the state looked at it. With one more kind of transaction in half the validators, a single envelope from any member stopped all certification.
-So the means to add a rule came before the first new rule. [Upgrading](../docs/operate/upgrading.md#changing-the-rules) says how to use them.
+So the means to add a rule came before the first new rule. [Upgrading](../CONTRIBUTING.md#changing-the-rules) says how to use them.
 
 ## The gate
 

@@ -97,7 +97,7 @@ We tried to shorten those views. These are 5,000 seeds with `--validators 4`, in
 Neither pays, so neither is in the code. A third idea was to give up a view once the silent and those who have timed out are more than f. But with one broken link between two
 honest validators, the liars could then fail every view.
 
-[P4](../docs/start/promises.md#p4-no-quorum-no-commit-and-then-a-quick-return) counts its 5 s from when a quorum of honest validators holds the chain, and
+[P4](../docs/start/promises.md#p4-commits-stop-without-a-quorum-and-resume-within-5-seconds) counts its 5 s from when a quorum of honest validators holds the chain, and
 [P9](../docs/start/promises.md#p9-a-change-of-validators-changes-no-promise) allows twice that at a boundary. The simulator counts from the healing, and allows 5 s in all, so it demands more than
 either. We left it so.
 

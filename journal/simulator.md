@@ -3,13 +3,13 @@
 **The problem.** A fork needs a broken rule and then a rare order of events, so a test that waits for one may run for
 ever and find nothing. And a protocol that is safe can still take far too long to recover from a fault.
 
-**The answer.** [The simulator](../docs/internals/testing.md#the-simulator) audits every honest signature against the rules, and
+**The answer.** [The simulator](../crates/lab/SIMULATOR.md#the-simulator) audits every honest signature against the rules, and
 does not only compare what validators commit. It found the first core safe but slow to heal, and we changed its leaders,
 timers and lanes.
 
 **Since then,** the rules for leaders, for timers and for late lanes that are described here have been
 [replaced](liveness.md). There is a seventh safety rule, and the simulator has gained [an adversary that
-searches](../docs/internals/testing.md#the-adversary).
+searches](../crates/lab/SIMULATOR.md#the-adversary).
 
 ## Audit each signature, or wait for a fork
 
@@ -32,7 +32,7 @@ one busy core, over networks of all sizes; we had hoped for 30.
 
 Of the first 4,000 seeds none broke a safety rule, but 23 took over 5 s to commit again after the faults had ended. At
 100 validators it was worse. The table is from `tallyrun-lab forecast` with seed 0, one run of 16 s for each figure. It
-counts message delays only, at the worst honest validator. There are 33 [liars](../docs/internals/testing.md#liars), who lie from
+counts message delays only, at the worst honest validator. There are 33 [liars](../crates/lab/SIMULATOR.md#liars), who lie from
 the start. A gap is the time between two commits.
 
 | Case | p99 at 7b0c321, ms | p99 at adcde97, ms | Longest gap at 7b0c321, ms | Longest gap at adcde97, ms |

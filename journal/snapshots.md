@@ -7,7 +7,7 @@ lie.
 
 **The answer.** Validators take snapshots in turns, keep only those that a quorum has certified, and store the
 certificate in the same file. Nothing depends on a snapshot until it is on the disk.
-[Storage](../docs/internals/storage.md#snapshots) describes how it works.
+[Storage](../crates/store/README.md#snapshots) describes how it works.
 
 ## Decisions
 

@@ -8,7 +8,7 @@ hold hundreds of securities within minutes.
 
 **The answer.** An account is a fixed record of 64 bytes with room for four securities, and further ones go into a small
 trie. Records are hashed in SIMD batches and fetched ahead of their use. A snapshot copies an account only when it
-changes. [Execution](../docs/internals/execution.md#the-state) describes the layout.
+changes. [Execution](../crates/executor/README.md#the-state) describes the layout.
 
 All figures here are from a shared 32-core Xeon (AVX-512) that was busy with other work, at load
 averages of 40 to 200. They are good for comparing neighbours, and pessimistic on their own.

@@ -14,7 +14,7 @@ for acknowledgements, and [standbys](standbys.md) look after a liar's members. *
 a peer that had sent something invalid, is gone too. [Liveness](liveness.md#what-was-deleted) says why.
 
 The liars here are the `withholder`, which shows its batches only to some, the `lane-forker`, which shows different
-batches to different validators, and the `bad-signer`, which sends bad signatures. [Testing](../docs/internals/testing.md#liars)
+batches to different validators, and the `bad-signer`, which sends bad signatures. [Testing](../crates/lab/SIMULATOR.md#liars)
 lists them all.
 
 ## Three mistakes

@@ -18,7 +18,7 @@ PAYER = 0
 
 
 def cases() -> list[dict[str, str]]:
-    lines = (ROOT / "docs/connect/dividends.md").read_text().splitlines()
+    lines = (ROOT / "tests/dividend-cases.md").read_text().splitlines()
     heading, *rows = (
         [cell.strip(" `") for cell in line.split("|")[1:-1]] for line in lines if line[:2] == "| "
     )

@@ -11,6 +11,7 @@ import pytest
 from devnet import PATIENCE, ROOT, TALLYRUN, Devnet, eventually
 
 GUIDE = (ROOT / "docs/connect/java.md").read_text()
+EXAMPLES = ROOT / "sdk/java/examples"
 JAVA = ["java", "-cp", f"{ROOT}/sdk/java/target/*:/usr/share/java/postgresql.jar"]
 LIAR, DOOMED = 0, 1
 CLIENT, FEES, OPENING_CASH = 107, 207, 10**8
@@ -33,7 +34,7 @@ def run(*command: object) -> str:
 def programs(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
-    for source in blocks("java"):
+    for source in [*blocks("java"), *map(Path.read_text, EXAMPLES.glob("*.java"))]:
         Path(re.search(r"public class (\w+)", source)[1] + ".java").write_text(source)
 
 
@@ -43,7 +44,7 @@ def hsm(tmp_path, monkeypatch):
     (tmp_path / "tokens").mkdir()
     (tmp_path / "softhsm.conf").write_text(f"directories.tokendir = {tmp_path}/tokens\n")
     monkeypatch.setenv("SOFTHSM2_CONF", str(tmp_path / "softhsm.conf"))
-    [script] = blocks("sh")
+    script = (EXAMPLES / "make-key.sh").read_text()
     assert "never extractable" in run("bash", "-euc", script)
     for name, value in re.findall(r"(HSM_\w+)=(\S+)", script):
         monkeypatch.setenv(name, value)

@@ -300,6 +300,7 @@ def test_changing_the_validators(machines):
     birch.run("rm validator.key.next")
 
     follow(machines, "epochs")
+    follow(machines, "trust")
 
     auditor.run("rm -r ~/.local/state/tallyrun; tallyrun verify first.json")
     assert "not known here yet" in auditor.fails("tallyrun verify receipt.json")

@@ -7,7 +7,7 @@ That command replaces what the home folder knows, so with one holder of those ke
 
 **Cause.** The advice assumed that the earlier run was right.
 
-**Fix.** The advice is `tallyrun epoch`, which overrules nothing. [The guide](../../docs/connect/integrating.md#bulk-files) has the further steps. The last, a new file for the unpaid rows, now waits until the envelope in doubt has expired.
+**Fix.** The advice is `tallyrun epoch`, which overrules nothing. [The guide](../../docs/connect/files.md) has the further steps. The last, a new file for the unpaid rows, now waits until the envelope in doubt has expired.
 
 **Test.** `test_nobody_is_told_to_trust_the_end_that_a_deceived_run_left_in_a_journal`, which failed before.
 

@@ -7,7 +7,7 @@ The guide said that an envelope lives for a minute, and to pay the unpaid rows f
 
 **Cause.** An expiry goes by the clock of the latest epoch that the client believes. The guide also looked at the last envelope alone, although a deceived run's earlier ones may be alive too.
 
-**Fix.** The refusal names the latest expiry in the journal, and [the guide](../../docs/connect/integrating.md#bulk-files) says to wait for that.
+**Fix.** The refusal names the latest expiry in the journal, and [the guide](../../docs/connect/files.md) says to wait for that.
 
 **Test.** `test_a_bulk_file_that_cannot_go_on_says_how_long_its_envelopes_can_settle`, which failed before.
 

@@ -7,7 +7,7 @@ It signed the same row, the liar passed that envelope on, and it settled too.
 
 **Cause.** The guide said that the journal cannot go on. That holds only for a run that knows the true end, and no run can tell which of the two was deceived.
 
-**Fix.** [The guide](../../docs/connect/integrating.md#bulk-files) says to end whatever could repeat the command before reading how long its envelopes can settle, and then to move the file away. The command has not changed.
+**Fix.** [The guide](../../docs/connect/files.md) says to end whatever could repeat the command before reading how long its envelopes can settle, and then to move the file away. The command has not changed.
 
 The sound run could close the journal instead. But a deceived run would then close sound journals in the same way, and send their owners down this manual path, so that was not built.
 

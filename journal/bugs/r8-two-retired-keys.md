@@ -16,7 +16,7 @@ shared transcript `expiry.txt`. The first two fail without the fix.
 ahead.
 
 **What is left.** Within `max_age` of an epoch's end, f+1 of its keys can still repeat a true certificate of it, for an envelope that both settled and
-expired before that end. That is outside assumption A6, and [the guide](../../docs/operate/epochs.md#what-a-client-must-know) says so. Demanding a block later than the
+expired before that end. That is outside assumption A6, and [the guide](../../docs/connect/trust.md) says so. Demanding a block later than the
 question would close it, but a clock that is 30 s ahead would then never see an expiry. `tallyrun verify` is offline, and takes f+1 statements as before.
 
 **Review.** Both cases that are left were reproduced, and are [R46](r46-just-retired-keys.md). Reading the rule in Rust and Python found no other way past it.

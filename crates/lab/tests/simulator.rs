@@ -1,4 +1,4 @@
-//! A few seeds, and proof that they could have failed. The long runs are in `docs/internals/testing.md`.
+//! A few seeds, and proof that they could have failed. The long runs are in `crates/lab/SIMULATOR.md`.
 
 use tallyrun_lab::sim::{
     Promise,

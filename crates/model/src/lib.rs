@@ -2,7 +2,7 @@
 //!
 //! The rules are not modelled. `table` puts every question to the validator's own rules, block tree and
 //! start-up, and `network` plays the answers against an adversary who leads every view and delivers
-//! every message. `docs/internals/testing.md` says what that covers and what it leaves out.
+//! every message. `crates/model/README.md` says what that covers and what it leaves out.
 
 mod blocks;
 mod network;

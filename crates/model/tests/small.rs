@@ -1,4 +1,4 @@
-//! Three views, which take seconds, and proof that the checker can fail. `docs/internals/testing.md` has larger ones.
+//! Three views, which take seconds, and proof that the checker can fail. `crates/model/README.md` has larger ones.
 
 use tallyrun_model::{Faults, check};
 

@@ -200,7 +200,7 @@ impl Sender<'_> {
         while hash != journal.sent.tip.0 {
             if hash == Digest::ZERO {
                 return Err(Stop::NotKnown(format!(
-                    "this journal has turns that {series} lacks, so a run was deceived: see docs/connect/integrating.md"
+                    "this journal has turns that {series} lacks, so a run was deceived: see docs/connect/files.md"
                 )));
             }
             let mut found = self.find(series, hash, height, &mut of_the_block).await?;

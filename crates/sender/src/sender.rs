@@ -253,7 +253,7 @@ impl<'a> Sender<'a> {
         Err(Stop::NotKnown(format!(
             "an earlier run saw an epoch end at checkpoint {end}, and this one has not, so retired keys could \
              deceive it. First run `tallyrun epoch` with this home folder. If that does not help, one of the \
-             runs was deceived: see docs/connect/integrating.md{}",
+             runs was deceived: see docs/connect/files.md{}",
             self.how_long(&journal.sent)
         )))
     }
@@ -268,7 +268,7 @@ impl<'a> Sender<'a> {
             if let Err(error) = self.confirm_some(journal).await {
                 return Err(Stop::NotKnown(format!(
                     "a result in the journal rests on keys that may be anybody's by now, and {error:#}. If that \
-                     lasts, see docs/connect/integrating.md{}",
+                     lasts, see docs/connect/files.md{}",
                     self.how_long(&journal.sent)
                 )));
             }

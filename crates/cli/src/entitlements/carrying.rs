@@ -1,4 +1,4 @@
-//! Which trades carry a dividend or a split to their buyers. `docs/connect/dividends.md` has the cases and their sources.
+//! Which trades carry a dividend or a split to their buyers. `tests/dividend-cases.md` has the cases and their sources.
 
 use anyhow::{Context, Result, ensure};
 use tallyrun_export::Debt;

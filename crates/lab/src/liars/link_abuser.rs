@@ -1,4 +1,4 @@
-//! Lies in the links' own datagrams, below the messages. `docs/internals/links.md` has their layout.
+//! Lies in the links' own datagrams, below the messages. `crates/net/README.md` has their layout.
 //!
 //! It goes on voting, so that nobody has a reason to ignore it. Beside that it sends the packets that
 //! cost most to take, and reports that it lacks every parcel, so that each is sent as often as it can be.

@@ -1,4 +1,4 @@
-//! The bytes of a datagram: a header, and then records. `docs/internals/links.md` has the layout.
+//! The bytes of a datagram: a header, and then records. `crates/net/README.md` has the layout.
 
 use std::cell::RefCell;
 
