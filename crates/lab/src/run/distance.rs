@@ -14,18 +14,18 @@ use tokio::{
     time::{Instant, sleep, sleep_until},
 };
 
-use super::emulator::{Emulator, Host, Role};
+use super::emulator::{Emulator, Host};
 
 const CHUNK_BYTES: usize = 16 << 10;
 /// How many chunks may be on their way in one direction.
 const CHUNKS: usize = 1_024;
 
 /// The member shares its home's machine, and so its uplink.
-pub(crate) fn emulated(emulator: Arc<Emulator>, home: usize, urls: &[String]) -> Connector {
+pub(crate) fn emulated(emulator: Arc<Emulator>, from: Host, urls: &[String]) -> Connector {
     let direct = urls.iter().map(|url| url.trim_start_matches("http://").parse());
     let direct: Vec<SocketAddr> =
         direct.collect::<Result<_, _>>().expect("on one machine, hosts are IP addresses");
-    let from = Host { machine: ValidatorId(home as u16), role: Role::Members };
+    let home = from.machine.index();
     Arc::new(move |to| {
         let (direct, validator) = (direct[to], Host::validator(ValidatorId(to as u16)));
         let emulator = emulator.clone();

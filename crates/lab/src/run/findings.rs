@@ -18,6 +18,7 @@ use super::{
     member::Diary,
     plan::Plan,
     tally::Tally,
+    traffic::Line,
     violation::{Promise, Violation},
     watch::{Counters, Progress},
 };
@@ -59,6 +60,7 @@ pub(crate) struct Findings {
     pub lab_cpu_us: u64,
     /// During the load, if there is an emulator.
     pub packets: Option<Counts>,
+    pub lines: Vec<Line>,
     pub rivalries: Vec<Rivalry>,
     pub verdict: Verdict,
 }
@@ -186,6 +188,7 @@ impl Findings {
         self.verdict.filled.extend(machine.verdict.filled);
         self.lab_cpu_us += machine.lab_cpu_us;
         self.packets = self.packets.or(machine.packets);
+        self.lines.extend(machine.lines);
         self.rivalries.extend(machine.rivalries);
         self.verdict.violations.extend(machine.verdict.violations);
     }

@@ -35,6 +35,7 @@ use super::{
     readback::Readback,
     readers::Readers,
     record::Closing,
+    traffic::{Line, Meter},
     violation::{Promise, Violation},
     watch::Watch,
 };
@@ -53,6 +54,7 @@ pub(crate) struct Part {
     /// How long after the load other machines may still need this one's validators.
     pub linger: Duration,
     pub committed: Option<PathBuf>,
+    pub meter: Meter,
 }
 
 pub(crate) fn play(
@@ -151,8 +153,10 @@ async fn conduct(
         move || clearing?.conduct(run).err().map(|error| format!("{error:#}"))
     });
     let watching = tokio::spawn(Watch::keep(run.clone(), fleet.clone()));
-    let (history, Supervised { validators_cpu_us, lab_cpu_us, packets, rss_kib, crashes }) =
-        tokio::try_join!(faults.clone().inflict_all(), async { Ok(supervise(&run, fleet).await) })?;
+    let (history, Supervised { validators_cpu_us, lab_cpu_us, packets, lines, rss_kib, crashes }) =
+        tokio::try_join!(faults.clone().inflict_all(), async {
+            Ok(supervise(&run, fleet, part.meter).await)
+        })?;
     let (changes, failed_change) = changing.await??;
     let mut watched = watching.await?;
     reading.await?;
@@ -164,6 +168,7 @@ async fn conduct(
     let mut findings = Findings::new(&run.plan);
     findings.returns = faults.returns().await;
     (findings.packets, findings.rivalries) = (packets, history.rivalries);
+    findings.lines = lines;
     let current = honest.iter().zip(&last_words).find_map(|(&id, said)| said.is_ok().then_some(id));
     let stragglers = honest.into_iter().zip(last_words);
     let mut closing = Closing {
@@ -236,13 +241,14 @@ struct Supervised {
     /// Without the emulator's.
     lab_cpu_us: u64,
     packets: Option<Counts>,
+    lines: Vec<Line>,
     /// The most memory that an honest validator had taken by the end of each second.
     rss_kib: Vec<u64>,
     /// Of those that stopped by themselves.
     crashes: Vec<String>,
 }
 
-async fn supervise(run: &Run, fleet: &Fleet) -> Supervised {
+async fn supervise(run: &Run, fleet: &Fleet, mut meter: Meter) -> Supervised {
     let cpu_us = || {
         let validators = fleet.sites.iter().map(|site| site.process.lock().usage().cpu_us);
         (Vec::from_iter(validators), Usage::of(std::process::id()).unwrap_or_default().cpu_us)
@@ -250,11 +256,13 @@ async fn supervise(run: &Run, fleet: &Fleet) -> Supervised {
     run.clock.reach(0).await;
     let take_counts = || fleet.emulator.as_ref().map(|emulator| emulator.take_counts());
     take_counts();
+    meter.start();
     let (before, mut rss_kib, mut crashes) = (cpu_us(), Vec::new(), Vec::new());
     for at_us in (0..=run.end_us()).step_by(250_000) {
         run.clock.reach(at_us).await;
         crashes.extend(fleet.sites.iter().filter_map(crash_of));
         if at_us > 0 && at_us.is_multiple_of(1_000_000) {
+            meter.end_second();
             let honest = fleet.sites.iter().filter(|site| run.plan.is_honest(site.id));
             let peaks = honest.map(|site| site.process.lock().usage().peak_rss_kib);
             rss_kib.push(peaks.max().unwrap_or(0));
@@ -263,7 +271,8 @@ async fn supervise(run: &Run, fleet: &Fleet) -> Supervised {
     let (after, packets) = (cpu_us(), take_counts());
     let used = after.0.iter().zip(before.0).map(|(after, before)| after.saturating_sub(before));
     let lab_cpu_us = (after.1 - before.1).saturating_sub(packets.unwrap_or_default().cpu_us);
-    Supervised { validators_cpu_us: used.collect(), lab_cpu_us, packets, rss_kib, crashes }
+    let lines = meter.lines;
+    Supervised { validators_cpu_us: used.collect(), lab_cpu_us, packets, lines, rss_kib, crashes }
 }
 
 fn crash_of(site: &Site) -> Option<String> {

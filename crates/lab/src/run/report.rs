@@ -15,6 +15,7 @@ use super::{
     findings::Findings,
     memory,
     plan::{Episode, Plan},
+    traffic,
     violation::Violation,
     window::Window,
 };
@@ -72,6 +73,10 @@ pub(crate) struct Report {
     pub cores_by_use: Vec<Slice>,
     pub holds: Vec<Slice>,
     pub links_per_second: Vec<Slice>,
+    /// Empty on one machine without the emulator.
+    pub lines_mbit: Vec<Slice>,
+    /// Empty unless the scenario stands for a larger one.
+    pub full_size_mbit: Vec<Slice>,
     pub liars: BTreeMap<ValidatorId, Kind>,
     pub returns: Vec<Return>,
     pub rivalries: Vec<Rivalry>,
@@ -228,6 +233,8 @@ impl Report {
             cores_by_use: breakdown::cores_by_use(findings, seconds),
             holds: breakdown::holds(findings),
             links_per_second: breakdown::links_per_second(findings, seconds),
+            lines_mbit: traffic::lines_mbit(&findings.lines, seconds),
+            full_size_mbit: traffic::full_size_mbit(&findings.lines, scenario),
             liars: plan.liars.clone(),
             returns: findings.returns.clone(),
             rivalries: findings.rivalries.clone(),
@@ -306,6 +313,11 @@ impl fmt::Display for Report {
         writeln!(f, "cores of a validator: {}", slices(&self.cores_by_use))?;
         writeln!(f, "holds: {}", slices(&self.holds))?;
         writeln!(f, "a validator's links, each second: {}", slices(&self.links_per_second))?;
+        for (name, mbit) in [("", &self.lines_mbit), (" at full size", &self.full_size_mbit)] {
+            if !mbit.is_empty() {
+                writeln!(f, "Mbit/s{name}: {}", slices(mbit))?;
+            }
+        }
         writeln!(
             f,
             "busiest validator {:.1} us/tx, {:.0} MiB; the lab {:.2} cores",

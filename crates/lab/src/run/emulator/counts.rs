@@ -15,7 +15,7 @@ pub(crate) struct Counts {
     pub bytes: u64,
     /// By chance, alone or in a burst.
     pub lost: u64,
-    /// Dropped at an uplink whose queue was full, or by a policer.
+    /// Dropped at an uplink or a downlink whose queue was full, or by a policer.
     pub overflowed: u64,
     /// Dropped by a partition or an outage, or sent to an address that is no longer in use.
     pub cut: u64,
@@ -53,7 +53,7 @@ impl fmt::Display for Counts {
         let Self { packets, lost, overflowed, cut, socket_drops, kernel_drops, late, .. } = self;
         write!(
             f,
-            "{packets} packets, {} MB: {lost} lost, {overflowed} dropped at full uplinks, {cut} cut \
+            "{packets} packets, {} MB: {lost} lost, {overflowed} dropped at full lines, {cut} cut \
              off, {socket_drops} dropped at full sockets",
             self.bytes / 1_000_000
         )?;

@@ -19,6 +19,7 @@ pub(crate) const MOVED: Ipv4Addr = Ipv4Addr::new(100, 64, 0, 0);
 /// The lower half of an address holds the shard, the role and the machine, from the top down.
 const MACHINE_BITS: u32 = 11;
 const ROLE_BITS: u32 = 2;
+const ROLES: [Role; 1 << ROLE_BITS] = [Role::Validator, Role::Members, Role::Rival, Role::Sink];
 pub(crate) const SHARD_PREFIX_BITS: u32 = 32 - ROLE_BITS - MACHINE_BITS;
 pub(crate) const MOST_SHARDS: usize = 1 << (SHARD_PREFIX_BITS - 16);
 const _: () = assert!(Genesis::MAX_VALIDATORS < 1 << MACHINE_BITS);
@@ -28,18 +29,20 @@ const ICMP_UNREACHABLE: u8 = 3;
 const ICMP_HEADER_BYTES: usize = 8;
 pub(crate) const IP_HEADER_BYTES: usize = 20;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct Host {
     /// A machine is named after the validator that it runs.
     pub machine: ValidatorId,
     pub role: Role,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Role {
     Validator,
     /// The members whose home the machine is.
     Members,
+    /// One of those on the first machine, whose packets are counted by themselves.
+    Dominant,
     /// Another program on the machine, which competes for the uplink.
     Rival,
     /// Where the rival sends: in the machine's region, but not behind its uplink.
@@ -74,14 +77,20 @@ impl Addresses {
 
     fn number(self, Host { machine, role }: Host) -> u32 {
         let shard = (machine.index() % self.shards) as u32;
-        (shard << ROLE_BITS | role as u32) << MACHINE_BITS | (u32::from(machine.0) + 1)
+        // The dominant member has the one number among the members' that no machine has.
+        let (role, number) =
+            if role == Role::Dominant { (Role::Members, 0) } else { (role, machine.0 + 1) };
+        let role = ROLES.iter().position(|&it| it == role).expect("it is listed") as u32;
+        (shard << ROLE_BITS | role) << MACHINE_BITS | u32::from(number)
     }
 
     fn host(self, address: &[u8], prefix: Ipv4Addr) -> Option<Host> {
-        const ROLES: [Role; 4] = [Role::Validator, Role::Members, Role::Rival, Role::Sink];
         let number = u16::from_be_bytes([address[2], address[3]]);
-        let machine = ValidatorId((number % (1 << MACHINE_BITS)).checked_sub(1)?);
         let role = ROLES[usize::from(number >> MACHINE_BITS) % ROLES.len()];
+        let (machine, role) = match (number % (1 << MACHINE_BITS), role) {
+            (0, Role::Members) => (ValidatorId(0), Role::Dominant),
+            (number, role) => (ValidatorId(number.checked_sub(1)?), role),
+        };
         let known = address[..2] == prefix.octets()[..2] && machine.index() < self.machines;
         known.then_some(Host { machine, role })
     }
@@ -121,11 +130,13 @@ mod tests {
     #[test]
     fn a_packet_arrives_from_the_address_that_an_answer_must_go_to() {
         let addresses = Addresses { machines: 300, shards: MOST_SHARDS };
-        let from = Host { machine: ValidatorId(299), role: Role::Members };
-        let to = Host { machine: ValidatorId(0), role: Role::Validator };
-        let mut sent = packet(addresses.near(from), addresses.far(to));
-        assert_eq!(addresses.turn_around(&mut sent), Some((from, to)));
-        assert_eq!(sent, packet(addresses.far(from), addresses.near(to)));
+        let to = Host { machine: ValidatorId(1), role: Role::Validator };
+        for (machine, role) in [(299, Role::Members), (0, Role::Members), (0, Role::Dominant)] {
+            let from = Host { machine: ValidatorId(machine), role };
+            let mut sent = packet(addresses.near(from), addresses.far(to));
+            assert_eq!(addresses.turn_around(&mut sent), Some((from, to)));
+            assert_eq!(sent, packet(addresses.far(from), addresses.near(to)));
+        }
     }
 
     #[test]

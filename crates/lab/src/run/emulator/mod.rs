@@ -7,6 +7,7 @@
 mod counts;
 mod gateway;
 mod host;
+mod lines;
 mod paths;
 mod shard;
 
@@ -17,6 +18,7 @@ use std::{
     process,
     sync::Arc,
     thread,
+    time::Instant,
 };
 
 use anyhow::{Context, Result};
@@ -34,10 +36,11 @@ pub(crate) use self::{
 use self::{
     counts::KernelDrops,
     host::{FAR, MOST_SHARDS, MOVED, NEAR, SHARD_PREFIX_BITS},
+    lines::Lines,
     paths::PACKET_BYTES,
     shard::Shard,
 };
-use super::sandbox::Sandbox;
+use super::{sandbox::Sandbox, traffic::Carried};
 
 /// How many packets may wait for a shard to read them. Linux allows no more.
 const DEVICE_QUEUE: usize = 32_767;
@@ -50,6 +53,7 @@ pub(crate) struct Emulator {
     pub addresses: Addresses,
     conditions: Arc<RwLock<Conditions>>,
     counts: Arc<Mutex<Counts>>,
+    lines: Arc<Lines>,
     counted_drops: Mutex<KernelDrops>,
 }
 
@@ -61,6 +65,7 @@ impl Emulator {
         let addresses = Addresses { machines, shards: shards.clamp(1, MOST_SHARDS) };
         let conditions = Arc::new(RwLock::new(conditions));
         let counts = Arc::new(Mutex::new(Counts::default()));
+        let lines = Arc::new(Lines::new(machines, Instant::now()));
 
         let (mut routes, mut queues) =
             (format!("route add local {NEAR}/16 dev lo\n"), String::new());
@@ -84,8 +89,8 @@ impl Emulator {
                 fs::write(format!("/proc/sys/net/ipv4/conf/{device}/rp_filter"), "0").ok();
             }
 
-            let shard =
-                Shard::new(device, addresses, conditions.clone(), seed ^ (number as u64) << 32);
+            let seed = seed ^ (number as u64) << 32;
+            let shard = Shard::new(device, addresses, conditions.clone(), lines.clone(), seed);
             let counts = counts.clone();
             thread::Builder::new().name(name).spawn(move || {
                 if let Err(error) = shard.run(&counts) {
@@ -96,7 +101,7 @@ impl Emulator {
         }
         sandbox.configure("ip", &routes)?;
         sandbox.configure("tc", &queues)?;
-        Ok(Self { addresses, conditions, counts, counted_drops: Mutex::default() })
+        Ok(Self { addresses, conditions, counts, lines, counted_drops: Mutex::default() })
     }
 
     /// It applies to what is sent from now on.
@@ -119,6 +124,11 @@ impl Emulator {
         let socket = TcpSocket::new_v4()?;
         socket.bind(SocketAddr::from((self.addresses.near(from), 0)))?;
         socket.connect(SocketAddr::from((self.public_address(to), port))).await
+    }
+
+    /// By machine, since the last call.
+    pub(crate) fn take_carried(&self) -> Vec<Carried> {
+        self.lines.take_carried()
     }
 
     /// Since the last call.
