@@ -2,7 +2,7 @@
 
 use axum::Router;
 use bytes::Bytes;
-use tallyrun_consensus::{Message, Now};
+use tallyrun_consensus::{Message, Mischief, Now};
 use tallyrun_net::{BlackHoles, Sender};
 use tallyrun_protocol::{Block, Envelope, Height, Urgency, ValidatorId};
 
@@ -59,6 +59,11 @@ pub trait Interceptor: Send {
     /// What goes into the own lane unchecked, given how much more work the lane takes.
     fn submissions(&mut self, _now: Now, _room: u64) -> Vec<Bytes> {
         Vec::new()
+    }
+
+    /// What the core is to leave out of its blocks from now on, if that has changed.
+    fn mischief(&mut self) -> Option<Mischief> {
+        None
     }
 
     /// When to call [`send`](Self::send) at the latest, in [`Now::ms`].

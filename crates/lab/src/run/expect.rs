@@ -36,6 +36,8 @@ pub(crate) enum Metric {
     Worst10sP99Ms,
     /// Of all members together, in the worst single second.
     WorstSecondP99Ms,
+    /// How many seconds' worth of the worst member's transactions took over 2 s.
+    SlowSeconds,
     Throughput,
     /// Results a second by when they came, whenever their transactions were sent.
     Goodput,

@@ -36,6 +36,10 @@ impl Histogram {
         self.buckets().map(|(_, count)| count).sum()
     }
 
+    pub(crate) fn count_within(&self, limit_ms: u64) -> u64 {
+        self.buckets().take_while(|&(ms, _)| ms <= limit_ms).map(|(_, count)| count).sum()
+    }
+
     pub(crate) fn mean_ms(&self) -> Option<f64> {
         let total: u64 = self.buckets().map(|(ms, count)| ms * count).sum();
         (!self.0.is_empty()).then(|| total as f64 / self.count() as f64)

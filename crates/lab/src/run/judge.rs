@@ -88,6 +88,7 @@ impl Metric {
             Self::WorstSecondP99Ms => {
                 worst(window.by_second().iter().map(|second| second.wait_ms(990)))
             }
+            Self::SlowSeconds => window.slow_seconds(),
             Self::Throughput => {
                 (all.offered > 0).then(|| all.certified() as f64 / window.seconds.len() as f64)
             }

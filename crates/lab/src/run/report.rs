@@ -15,6 +15,7 @@ use super::{
     findings::Findings,
     memory,
     plan::{Episode, Plan},
+    tally::FIRST_SECONDS,
     traffic,
     violation::Violation,
     window::Window,
@@ -49,6 +50,8 @@ pub(crate) struct Report {
     pub refused_once: u64,
     pub throughput: f64,
     pub latency_ms: Latency,
+    /// How many seconds' worth of the worst member's transactions took over 2 s.
+    pub slow_seconds: Option<f64>,
     pub receipt_latency_ms: ReceiptLatency,
     pub blocks_per_second: f64,
     pub views: u64,
@@ -109,6 +112,8 @@ pub(crate) struct Latency {
     pub worst_member_p99: Option<f64>,
     /// The same among the members whose home validator does not lie.
     pub honest_home_p99: Option<f64>,
+    /// The worst member's in the first 20 s.
+    pub first_20s_p99: Option<f64>,
     pub worst_10s_p99: Option<f64>,
 }
 
@@ -164,6 +169,7 @@ impl Report {
         let (scenario, progress) = (&plan.scenario, &findings.progress);
         let seconds = scenario.load.seconds;
         let window = Window { findings, seconds: 0..seconds as usize };
+        let first = Window { findings, seconds: 0..FIRST_SECONDS.min(seconds as usize) };
         let (all, by_second) = (window.all(), window.by_second());
         let loads = findings.loads.values();
         let busiest_us = loads.clone().map(|load| load.cpu_us).max().unwrap_or(0);
@@ -204,8 +210,10 @@ impl Report {
                 max: all.wait_ms(1_000),
                 worst_member_p99: window.worst_member_p99(),
                 honest_home_p99: window.worst_p99_of(|member| plan.is_honest(plan.home_of(member))),
+                first_20s_p99: first.worst_member_p99(),
                 worst_10s_p99: window.worst_10s_p99(),
             },
+            slow_seconds: window.slow_seconds(),
             receipt_latency_ms: ReceiptLatency {
                 p50: findings.receipts.quantile_ms(500, all.offered),
                 p99: findings.receipts.quantile_ms(990, all.offered),
@@ -337,6 +345,15 @@ impl fmt::Display for Report {
         }
         if let Some(slowest) = self.returns.iter().map(|one| one.answer_ms).max() {
             writeln!(f, "{} restarts, all answering within {slowest} ms", self.returns.len())?;
+        }
+        if !self.liars.is_empty() {
+            writeln!(
+                f,
+                "beside liars: the first 20 s {} ms, honest homes {} ms, slow_seconds {}",
+                Figure(self.latency_ms.first_20s_p99),
+                Figure(self.latency_ms.honest_home_p99),
+                Figure(self.slow_seconds)
+            )?;
         }
         let Checked { envelopes, reads, blocks } = self.checked;
         writeln!(f, "checked {envelopes} envelopes and {reads} reads against {blocks} blocks")?;

@@ -4,6 +4,11 @@ use serde::{Deserialize, Serialize};
 
 use super::histogram::Histogram;
 
+/// A result that takes longer is slow.
+const SLOW_MS: u64 = 2_000;
+/// Liars do their worst at a cold start, so these seconds have a figure of their own.
+pub(crate) const FIRST_SECONDS: usize = 20;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Tally {
     /// Counted before anything is sent, so that nothing can drop out of the denominator.
@@ -47,5 +52,22 @@ impl Tally {
     /// Absent if nothing was offered.
     pub(crate) fn share(&self, part: u64) -> Option<f64> {
         (self.offered > 0).then(|| part as f64 / self.offered as f64)
+    }
+
+    /// The share that took over 2 s, or never had a result.
+    pub(crate) fn slow_share(&self) -> Option<f64> {
+        self.share(self.offered - self.waits.count_within(SLOW_MS))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_took_over_two_seconds_or_was_never_answered_is_slow() {
+        let mut tally = Tally { offered: 4, ..Tally::default() };
+        [500_000, 2_000_000, 2_000_001].into_iter().for_each(|us| tally.waits.record(us));
+        assert_eq!(tally.slow_share(), Some(0.5));
     }
 }

@@ -30,6 +30,12 @@ impl Window<'_> {
         worst(counted.map(|(_, tally)| tally.wait_ms(990)))
     }
 
+    /// How many seconds' worth of the worst member's transactions took over 2 s.
+    pub(crate) fn slow_seconds(&self) -> Option<f64> {
+        let share = worst(self.members().map(|(_, tally)| tally.slow_share()))?;
+        Some(share * self.seconds.len() as f64)
+    }
+
     pub(crate) fn worst_10s_p99(&self) -> Option<f64> {
         let seconds = self.by_second();
         worst(seconds.windows(seconds.len().clamp(1, 10)).map(|ten| Tally::sum(ten).wait_ms(990)))

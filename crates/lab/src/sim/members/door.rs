@@ -18,7 +18,7 @@ use tallyrun_admission::{
 use tallyrun_consensus::Record;
 use tallyrun_protocol::{BatchBody, Block, Height, ValidatorId, api::Problem};
 
-use super::Envelope;
+use super::{Envelope, Envelopes};
 use crate::sim::{machine::Process, time::START, world::World};
 
 /// The simulated links have no limit on their rate.
@@ -70,7 +70,7 @@ impl Door {
     }
 
     /// Call it before each round of requests.
-    pub(super) fn update(&mut self, world: &World, process: &Process, all: &[Envelope]) {
+    pub(super) fn update(&mut self, world: &World, process: &Process, all: &Envelopes) {
         let now = Moment { ms: world.now, at: self.at(world.now) };
         let block = |height| &world.chain.link(height).block;
         let before = self.executed.replace(process.executed);
@@ -123,14 +123,15 @@ impl Door {
     }
 
     /// Ends what has its result. It earns credit if no other lane ordered it first.
-    fn settle(&mut self, executed: Height, all: &[Envelope], at: Instant) {
+    fn settle(&mut self, executed: Height, all: &Envelopes, at: Instant) {
         let has_result = |number: &usize, _: &mut Load| {
-            all[*number].height.is_some_and(|height| height <= executed)
+            all.get(*number).is_none_or(|it| it.height.is_some_and(|height| height <= executed))
         };
         let mut paid = Vec::new();
         for (number, load) in self.pending.extract_if(.., has_result) {
             self.loads.give_back(load);
-            paid.extend((all[number].lane == Some(self.me)).then_some((load.party, load.work)));
+            let is_ours = all.get(number).is_some_and(|it| it.lane == Some(self.me));
+            paid.extend(is_ours.then_some((load.party, load.work)));
         }
         self.budgets.earn(paid, at);
     }
