@@ -45,6 +45,30 @@ fn all_lanes_commit_on_full_cores(case: Case) -> bool {
     world.cast.committee.validators().all(|lane| committed.clone().any(|it| it.lane == lane))
 }
 
+/// The members' figures of a healthy network of four, which is told to forget its past or not.
+fn figures_of_members(forgets: bool) -> (String, Height) {
+    let mut world = build(Case::Healthy, &Line::parse_from(["", "--validators", "4"]).args);
+    let habits = Habits { gap_ms: 200..=300, patience_ms: None };
+    world.members = Some(Members::new(&world, habits, Dice::seed_from_u64(0)));
+    let mut waits = Waits::new(0..70_000);
+    for _ in 0..8 {
+        world.run_for(KEPT_MS).unwrap();
+        if forgets {
+            forget_the_past(&mut world, &mut waits);
+        }
+    }
+    world.members.iter().for_each(|members| members.count_the_rest(&mut waits, &world));
+    (format!("{:?}", waits.figures(|_| true)), world.machines[0].disk.synced.floor())
+}
+
+#[test]
+fn forgetting_the_past_changes_no_figure() {
+    let ((kept, whole), (forgotten, pruned)) =
+        (figures_of_members(false), figures_of_members(true));
+    assert_eq!(kept, forgotten);
+    assert!(pruned > whole);
+}
+
 /// The control for those below.
 #[test]
 fn a_healthy_network_commits_on_full_cores() {
