@@ -323,7 +323,7 @@ impl<'a> Panel<'a> {
     async fn of_any_size(client: &'a Client, within: Duration) -> Result<Self, ReadError> {
         client.ask_around(within).await?;
         let shared = &*client.0;
-        let ranked = Vec::from_iter(shared.roster.lock().ranked(shared.ms()));
+        let ranked = Vec::from_iter(shared.directory.lock().ranked(shared.ms()));
         let mut order = shared.confirmer.voices.clone();
         order.sort_by_key(|voice| ranked.iter().position(|it| it == voice).unwrap_or(usize::MAX));
         Ok(Self {
@@ -379,9 +379,9 @@ impl<'a> Panel<'a> {
                     }
                 }
                 () = &mut impatience, if unasked.len() > 0 => {
-                    let (mut roster, now) = (self.client.0.roster.lock(), self.client.0.ms());
+                    let (mut directory, now) = (self.client.0.directory.lock(), self.client.0.ms());
                     for &silent in first.iter().filter(|&&it| votes.iter().all(|vote| vote.validator != it)) {
-                        roster.blame(silent, Fault::Slow, began_ms, now);
+                        directory.blame(silent, Fault::Slow, began_ms, now);
                     }
                 }
                 () = &mut deadline => break,

@@ -46,7 +46,7 @@ impl Undecoded {
     /// The call has an answer after all, so they have lied.
     pub(crate) fn blame(&self, shared: &Shared) {
         for (&liar, &at_ms) in self.0.lock().iter() {
-            shared.roster.lock().blame(liar, Fault::Failed, at_ms, shared.ms());
+            shared.directory.lock().blame(liar, Fault::Failed, at_ms, shared.ms());
         }
     }
 }

@@ -115,7 +115,7 @@ impl<'a, T, F: Future<Output = Result<T, Failure>>> OpenQuestions<'a, F> {
             Err(failure) => self.last_failure.insert(failure),
         };
         let is_final = self.undecoded.is_final(self.shared, asked.validator, failure);
-        let (mut roster, now) = (self.shared.roster.lock(), self.shared.ms());
+        let (mut directory, now) = (self.shared.directory.lock(), self.shared.ms());
         match failure {
             Failure::Deceived(epoch) => return Err(ReadError::Deceived(*epoch)),
             Failure::LaterProtocol(later) if is_final => {
@@ -124,7 +124,7 @@ impl<'a, T, F: Future<Output = Result<T, Failure>>> OpenQuestions<'a, F> {
             Failure::LaterProtocol(_) => {}
             Failure::Refused(problem) => {
                 if let Some(pause_ms) = problem.retry_after_ms {
-                    roster.rest(asked.validator, pause_ms, now);
+                    directory.rest(asked.validator, pause_ms, now);
                     if problem.code == Code::Forbidden {
                         self.forbidding.insert(asked.validator, problem.clone());
                     }
@@ -138,7 +138,7 @@ impl<'a, T, F: Future<Output = Result<T, Failure>>> OpenQuestions<'a, F> {
                     return Err(ReadError::Refused(reason.expect("one has refused")));
                 }
             }
-            _ => roster.blame(asked.validator, Fault::Failed, asked.at_ms, now),
+            _ => directory.blame(asked.validator, Fault::Failed, asked.at_ms, now),
         }
         Ok((asked, None))
     }

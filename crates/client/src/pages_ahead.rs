@@ -81,7 +81,7 @@ impl PagesAhead {
     /// Another validator has sent the page at `next` sooner than the one that was asked ahead.
     pub(crate) fn overtaken(&mut self, client: &Client, next: Height) {
         if let Some(slow) = self.asked.pop_front_if(|asked| asked.first <= next) {
-            client.0.roster.lock().blame(slow.validator, Fault::Slow, slow.at_ms, client.0.ms());
+            client.0.directory.lock().blame(slow.validator, Fault::Slow, slow.at_ms, client.0.ms());
         }
     }
 }

@@ -29,7 +29,7 @@ impl Drop for Watcher {
 async fn watch(client: Client) {
     loop {
         sleep(Duration::from_millis(TICK_MS)).await;
-        let tick = client.0.roster.lock().tick(client.0.ms());
+        let tick = client.0.directory.lock().tick(client.0.ms());
         if tick.lead_fell_silent {
             tracing::info!("a validator has fallen silent, so its envelopes go to others too");
         }
@@ -46,14 +46,14 @@ async fn watch(client: Client) {
 async fn ping(Client(shared): Client, validator: usize) {
     let sent_ms = shared.ms();
     let on_progress = |age: Duration| {
-        shared.roster.lock().uploading(validator, age.as_millis() as u64, shared.ms());
+        shared.directory.lock().uploading(validator, age.as_millis() as u64, shared.ms());
     };
     let was_answered = shared.links[validator].ping(on_progress).await.is_ok();
-    let mut roster = shared.roster.lock();
+    let mut directory = shared.directory.lock();
     let now_ms = shared.ms();
-    roster.pinged(validator, was_answered, now_ms);
+    directory.pinged(validator, was_answered, now_ms);
     // A survey is made once, in a busy moment, and adds its spread. Each millisecond of that delays a verdict by four.
     if was_answered && validator == shared.config.home {
-        roster.measure(validator, now_ms - sent_ms);
+        directory.measure(validator, now_ms - sent_ms);
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use tallyrun_client::policy::{Attempt, Delivery, Period, Reply, Role, Roster, Terms};
+use tallyrun_client::policy::{Attempt, Delivery, Directory, Period, Reply, Role, Terms};
 use tallyrun_protocol::{
     Content, Digest, Entry, Envelope, Instruction, PartyId, Timestamp, Transaction,
     api::{Code, Problem},
@@ -15,30 +15,30 @@ use crate::endings::sale;
 /// line, patience could end it before it had reached the front, and it would expire while younger ones settle.
 #[test]
 fn an_envelope_that_is_submitted_again_keeps_its_place_in_line() {
-    let mut roster = Roster::new(0, [0]);
-    let submit = |roster: &mut Roster, signed: u64, now: u64| {
+    let mut directory = Directory::new(0, [0]);
+    let submit = |directory: &mut Directory, signed: u64, now: u64| {
         let (expires, gives_up) = (signed + 30_000, now + 2_000);
         let terms =
             Terms { bytes: 500, max_faulty: 0, expires, gives_up, lot: 0, keeps_order: false };
         let mut delivery =
-            Delivery::of((Timestamp(expires), Digest::ZERO), (terms, None), roster, now);
-        let attempts = delivery.poll(roster, now);
+            Delivery::of((Timestamp(expires), Digest::ZERO), (terms, None), directory, now);
+        let attempts = delivery.poll(directory, now);
         (delivery, attempts)
     };
-    let (mut old, attempts) = submit(&mut roster, 0, 0);
-    old.replied(&mut roster, attempts[0], Reply::Failed, 1_950);
-    let (mut young, attempts) = submit(&mut roster, 1_960, 1_960);
+    let (mut old, attempts) = submit(&mut directory, 0, 0);
+    old.replied(&mut directory, attempts[0], Reply::Failed, 1_950);
+    let (mut young, attempts) = submit(&mut directory, 1_960, 1_960);
     assert!(attempts.is_empty(), "the validator's window is closed");
 
-    assert!(old.is_over(&roster, 2_000) && old.may_be_taken());
-    old.close(&mut roster);
-    let (mut old, _) = submit(&mut roster, 0, 2_000);
-    assert_eq!(old.poll(&mut roster, 2_500).len(), 1);
-    assert!(young.poll(&mut roster, 2_500).is_empty());
+    assert!(old.is_over(&directory, 2_000) && old.may_be_taken());
+    old.close(&mut directory);
+    let (mut old, _) = submit(&mut directory, 0, 2_000);
+    assert_eq!(old.poll(&mut directory, 2_500).len(), 1);
+    assert!(young.poll(&mut directory, 2_500).is_empty());
 }
 
 /// A client of one validator, whose instructions are valid for 8 s. Their periods end every 12 s.
-struct Member(Roster);
+struct Member(Directory);
 
 impl Member {
     fn submit(&mut self, signed: u64, now: u64) -> Delivery {
@@ -61,7 +61,7 @@ impl Member {
     /// One envelope is refused at `signed`, and waits beyond the period's end, after which another comes. Both
     /// are returned just as the validator's window opens for one, at 12,500.
     fn with_a_line(signed: u64, chain_moves: bool) -> (Self, [Delivery; 2]) {
-        let mut member = Self(Roster::new(0, [0]));
+        let mut member = Self(Directory::new(0, [0]));
         let (earlier, mut old) = (member.submit(0, 0), member.submit(signed, signed));
         let attempt = old.poll(&mut member.0, signed)[0];
         let retry_after_ms = Some(12_500 - signed);
@@ -105,31 +105,31 @@ fn instructions_that_outlast_their_envelope_have_no_period() {
 #[test]
 fn one_that_would_expire_in_a_lane_lets_a_younger_one_go_first_unless_the_chain_had_stopped() {
     for chain_moves in [true, false] {
-        let mut roster = Roster::new(0, [0]);
+        let mut directory = Directory::new(0, [0]);
         let mut submit = |signed: u64| {
             let (expires, gives_up) = (signed + 30_000, u64::MAX);
             let terms =
                 Terms { bytes: 500, max_faulty: 0, expires, gives_up, lot: 0, keeps_order: false };
-            Delivery::new(terms, &mut roster, signed)
+            Delivery::new(terms, &mut directory, signed)
         };
         let (earlier, mut old, mut young) = (submit(0), submit(0), submit(10_000));
-        let attempt = old.poll(&mut roster, 0)[0];
+        let attempt = old.poll(&mut directory, 0)[0];
         let refusal =
             Problem { code: Code::Backlog, message: String::new(), retry_after_ms: Some(28_000) };
-        old.replied(&mut roster, attempt, Reply::Refused(refusal), 0);
+        old.replied(&mut directory, attempt, Reply::Refused(refusal), 0);
         if chain_moves {
-            earlier.certified(&mut roster, 0, 27_000);
+            earlier.certified(&mut directory, 0, 27_000);
         }
-        assert!(old.poll(&mut roster, 27_500).is_empty());
-        assert!(young.poll(&mut roster, 27_500).is_empty());
-        assert_eq!(old.poll(&mut roster, 28_000).is_empty(), chain_moves);
-        assert_eq!(young.poll(&mut roster, 28_000).is_empty(), !chain_moves);
+        assert!(old.poll(&mut directory, 27_500).is_empty());
+        assert!(young.poll(&mut directory, 27_500).is_empty());
+        assert_eq!(old.poll(&mut directory, 28_000).is_empty(), chain_moves);
+        assert_eq!(young.poll(&mut directory, 28_000).is_empty(), !chain_moves);
     }
 }
 
 #[test]
 fn one_quick_result_does_not_get_every_older_envelope_a_second_lead() {
-    let mut roster = Roster::new(0, [0; 10]);
+    let mut directory = Directory::new(0, [0; 10]);
     let mut send = |now| {
         let terms = Terms {
             bytes: 10,
@@ -139,13 +139,13 @@ fn one_quick_result_does_not_get_every_older_envelope_a_second_lead() {
             lot: 0,
             keeps_order: false,
         };
-        let mut delivery = Delivery::new(terms, &mut roster, now);
-        delivery.poll(&mut roster, now);
+        let mut delivery = Delivery::new(terms, &mut directory, now);
+        delivery.poll(&mut directory, now);
         delivery
     };
     let mut slow = Vec::from_iter((0..500).map(|_| send(0)));
-    send(1_000).certified(&mut roster, 1_300, 1_900);
-    let attempts = slow.iter_mut().flat_map(|delivery| delivery.poll(&mut roster, 2_000));
+    send(1_000).certified(&mut directory, 1_300, 1_900);
+    let attempts = slow.iter_mut().flat_map(|delivery| delivery.poll(&mut directory, 2_000));
     assert_eq!(attempts.filter(|attempt| attempt.role == Role::Lead).count(), 64);
 }
 
@@ -186,7 +186,7 @@ fn nor_is_it_skipped_for_a_date_that_is_near() {
 fn a_line_whose_front_keeps_leaving_moves_soon_after_the_window_has_opened() {
     const OPENS: u64 = 15_000;
     for (per_second, stay_ms) in [(100, 10_000), (600, 10_000), (600, 3_000), (3_000, 5_000)] {
-        let mut roster = Roster::new(0, [0]);
+        let mut directory = Directory::new(0, [0]);
         let terms = Terms {
             bytes: 500,
             max_faulty: 0,
@@ -195,23 +195,23 @@ fn a_line_whose_front_keeps_leaving_moves_soon_after_the_window_has_opened() {
             lot: 0,
             keeps_order: false,
         };
-        let mut refused = Delivery::new(terms, &mut roster, 0);
-        let attempt = refused.poll(&mut roster, 0)[0];
+        let mut refused = Delivery::new(terms, &mut directory, 0);
+        let attempt = refused.poll(&mut directory, 0)[0];
         let refusal =
             Problem { code: Code::NoQuorum, message: String::new(), retry_after_ms: Some(OPENS) };
-        refused.replied(&mut roster, attempt, Reply::Refused(refusal), 0);
+        refused.replied(&mut directory, attempt, Reply::Refused(refusal), 0);
 
         let mut line = VecDeque::from([(stay_ms, refused)]);
         let mut sent = Vec::new();
         for now in 1..OPENS + 1_500 {
             for _ in (now - 1) * per_second / 1_000..now * per_second / 1_000 {
-                line.push_back((now + stay_ms, Delivery::new(terms, &mut roster, now)));
+                line.push_back((now + stay_ms, Delivery::new(terms, &mut directory, now)));
             }
             while line[0].0 <= now {
-                line.pop_front().unwrap().1.close(&mut roster);
+                line.pop_front().unwrap().1.close(&mut directory);
             }
             for (_, delivery) in line.iter_mut().filter(|(_, it)| it.deadline() <= now) {
-                sent.extend(delivery.poll(&mut roster, now).iter().map(|_| now));
+                sent.extend(delivery.poll(&mut directory, now).iter().map(|_| now));
             }
         }
         let case = format!("{per_second} a second for {stay_ms} ms each");
@@ -229,7 +229,7 @@ fn a_steady_payer_gets_through_after_an_outage_that_outlasted_its_envelopes() {
     const LIFE_MS: u64 = 5_000;
     const WAY_MS: u64 = 100;
     for period_ms in [10, 20, 25, 50] {
-        let mut roster = Roster::new(0, [0]);
+        let mut directory = Directory::new(0, [0]);
         let mut line = VecDeque::new();
         let mut taken = 0;
         for now in 0..HEALS + 5_000 {
@@ -243,7 +243,7 @@ fn a_steady_payer_gets_through_after_an_outage_that_outlasted_its_envelopes() {
                     lot: 0,
                     keeps_order: false,
                 };
-                line.push_back((expires, Delivery::new(terms, &mut roster, now), None));
+                line.push_back((expires, Delivery::new(terms, &mut directory, now), None));
             }
             for (expires, delivery, open) in &mut line {
                 let answered = open.take_if(|it: &mut Attempt| now >= it.began + 2 * WAY_MS);
@@ -257,14 +257,14 @@ fn a_steady_payer_gets_through_after_an_outage_that_outlasted_its_envelopes() {
                         _ => Reply::Pending,
                     };
                     taken += u64::from(matches!(reply, Reply::Pending));
-                    delivery.replied(&mut roster, attempt, reply, now);
+                    delivery.replied(&mut directory, attempt, reply, now);
                 }
                 if answered.is_some() || delivery.deadline() <= now || now == *expires + 1 {
-                    *open = open.or(delivery.poll(&mut roster, now).pop());
+                    *open = open.or(delivery.poll(&mut directory, now).pop());
                 }
             }
             if line[0].0 + 3 * WAY_MS < now {
-                line.pop_front().unwrap().1.close(&mut roster);
+                line.pop_front().unwrap().1.close(&mut directory);
             }
         }
         assert!(taken > 2_000 / period_ms, "{taken} were taken at one in {period_ms} ms");

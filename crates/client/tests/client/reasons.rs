@@ -1,6 +1,6 @@
 //! The reason for `Unknown`, or for a read that fails, does not point away from what happened.
 
-use tallyrun_client::policy::{Delivery, Reply, Roster, Terms};
+use tallyrun_client::policy::{Delivery, Directory, Reply, Terms};
 use tallyrun_protocol::{
     AccountId,
     api::{Code, Problem},
@@ -25,28 +25,28 @@ fn refusal(code: Code, retry_after_ms: u64) -> Reply {
 
 #[test]
 fn no_refusal_is_reported_of_an_envelope_that_a_lost_lead_may_have_taken() {
-    let roster = &mut Roster::new(0, 100..104);
-    let mut delivery = Delivery::new(terms(1), roster, 0);
-    let [lead, standby] = delivery.poll(roster, 0).try_into().unwrap();
-    delivery.replied(roster, lead, Reply::Failed, 10);
-    let [second] = delivery.poll(roster, 10).try_into().unwrap();
+    let directory = &mut Directory::new(0, 100..104);
+    let mut delivery = Delivery::new(terms(1), directory, 0);
+    let [lead, standby] = delivery.poll(directory, 0).try_into().unwrap();
+    delivery.replied(directory, lead, Reply::Failed, 10);
+    let [second] = delivery.poll(directory, 10).try_into().unwrap();
     for attempt in [standby, second] {
-        delivery.replied(roster, attempt, refusal(Code::CatchingUp, 100), 20);
+        delivery.replied(directory, attempt, refusal(Code::CatchingUp, 100), 20);
     }
-    assert_eq!(delivery.refusal(roster, 20), None);
+    assert_eq!(delivery.refusal(directory, 20), None);
 }
 
 #[test]
 fn no_refusal_is_reported_of_an_envelope_that_nobody_was_asked_about() {
-    let roster = &mut Roster::new(0, 100..102);
-    let mut new = Delivery::new(terms(0), roster, 0);
+    let directory = &mut Directory::new(0, 100..102);
+    let mut new = Delivery::new(terms(0), directory, 0);
     for now in [0, 10] {
-        let [lead] = new.poll(roster, now).try_into().unwrap();
-        new.replied(roster, lead, refusal(Code::NoQuorum, 1_000), now + 10);
+        let [lead] = new.poll(directory, now).try_into().unwrap();
+        new.replied(directory, lead, refusal(Code::NoQuorum, 1_000), now + 10);
     }
-    let mut settled = Delivery::new(terms(0), roster, 30);
-    assert_eq!(settled.poll(roster, 30), []);
-    assert_eq!(settled.refusal(roster, 500), None);
+    let mut settled = Delivery::new(terms(0), directory, 30);
+    assert_eq!(settled.poll(directory, 30), []);
+    assert_eq!(settled.refusal(directory, 500), None);
 }
 
 #[tokio::test]

@@ -5,7 +5,7 @@ use std::{
     ops::RangeFrom,
 };
 
-use tallyrun_client::policy::{Attempt, Delivery, Fault, Inquest, Reply, Role, Roster, Terms};
+use tallyrun_client::policy::{Attempt, Delivery, Directory, Fault, Inquest, Reply, Role, Terms};
 use tallyrun_protocol::{
     Digest, Epoch, ExpiryStatement, Signature, Timestamp, ValidatorId, api::Problem,
 };
@@ -13,7 +13,7 @@ use tallyrun_protocol::{
 struct Replay {
     validators: usize,
     max_faulty: usize,
-    roster: Roster,
+    directory: Directory,
     named: HashMap<String, (Delivery, Vec<Attempt>)>,
     unnamed: Vec<Delivery>,
     lots: RangeFrom<u64>,
@@ -32,12 +32,12 @@ fn name_of(attempt: &Attempt) -> String {
 
 impl Replay {
     fn new(validators: usize) -> Self {
-        let roster = Roster::new(0, (100..).take(validators));
+        let directory = Directory::new(0, (100..).take(validators));
         let max_faulty = (validators - 1) / 3;
         Self {
             validators,
             max_faulty,
-            roster,
+            directory,
             named: HashMap::new(),
             unnamed: Vec::new(),
             lots: 2..,
@@ -49,7 +49,7 @@ impl Replay {
     fn begin(&mut self, bytes: u64, gives_up: u64, now: u64) -> Delivery {
         let (max_faulty, lot) = (self.max_faulty, self.lots.next().unwrap());
         let terms = Terms { bytes, max_faulty, expires: 60_000, gives_up, lot, keeps_order: false };
-        Delivery::new(terms, &mut self.roster, now)
+        Delivery::new(terms, &mut self.directory, now)
     }
 
     fn run(&mut self, now: u64, command: &[&str]) -> String {
@@ -67,7 +67,7 @@ impl Replay {
             }
             ["lots", count] => {
                 let fresh = self.lots.by_ref().take(number(count) as usize);
-                BTreeSet::from_iter(fresh.map(|lot| self.roster.gather(lot, now).1))
+                BTreeSet::from_iter(fresh.map(|lot| self.directory.gather(lot, now).1))
                     .len()
                     .to_string()
             }
@@ -76,7 +76,7 @@ impl Replay {
                 let (delivery, asked) = self.named.get_mut(name).unwrap();
                 let attempt = asked.iter().rfind(|it| name_of(it) == format!("{role} {validator}"));
                 let Some(&attempt) = attempt else { return "no such request".into() };
-                let next = delivery.replied(&mut self.roster, attempt, reply(answer), now);
+                let next = delivery.replied(&mut self.directory, attempt, reply(answer), now);
                 self.poll(name, next, now)
             }
             ["lookup", name] => {
@@ -109,7 +109,7 @@ impl Replay {
             ["leads", count, bytes] => {
                 let leads = (0..number(count)).map(|_| {
                     let mut delivery = self.begin(number(bytes), u64::MAX, now);
-                    let begun = delivery.poll(&mut self.roster, now);
+                    let begun = delivery.poll(&mut self.directory, now);
                     self.unnamed.push(delivery);
                     begun.first().map_or("-".into(), |lead| lead.validator.to_string())
                 });
@@ -119,16 +119,16 @@ impl Replay {
                 let mut drawn = BTreeSet::new();
                 for _ in 0..number(count) {
                     let mut delivery = self.begin(100, u64::MAX, now);
-                    let begun = delivery.poll(&mut self.roster, now);
+                    let begun = delivery.poll(&mut self.directory, now);
                     drawn.extend(begun.iter().skip(1).map(|standby| standby.validator));
-                    delivery.close(&mut self.roster);
+                    delivery.close(&mut self.directory);
                 }
                 drawn.len().to_string()
             }
             ["watch", ref ticks @ ..] => {
                 let mut said = Vec::new();
                 for _ in 0..ticks.first().map_or(1, |ticks| number(ticks)) {
-                    let tick = self.roster.tick(now);
+                    let tick = self.directory.tick(now);
                     said.extend(tick.lead_fell_silent.then(|| "silence".to_owned()));
                     said.extend(tick.lead_was_passed.then(|| "passed".to_owned()));
                     said.extend(tick.pings.iter().map(|validator| format!("ping {validator}")));
@@ -137,19 +137,24 @@ impl Replay {
             }
             [outcome @ ("pong" | "unreachable"), ref validators @ ..] => {
                 for validator in validators {
-                    self.roster.pinged(number(validator) as usize, outcome == "pong", now);
+                    self.directory.pinged(number(validator) as usize, outcome == "pong", now);
                 }
                 String::new()
             }
-            ["readers"] => Vec::from_iter(self.roster.ranked(now).map(|v| v.to_string())).join(" "),
+            ["readers"] => {
+                Vec::from_iter(self.directory.ranked(now).map(|v| v.to_string())).join(" ")
+            }
             ["fault", validator] => {
                 let validator = number(validator) as usize;
-                self.roster.blame(validator, Fault::Failed, now, now);
+                self.directory.blame(validator, Fault::Failed, now, now);
                 let mut waits = (0..).step_by(1_000);
-                waits.find(|ms| !self.roster.is_avoided(validator, now + ms)).unwrap().to_string()
+                waits
+                    .find(|ms| !self.directory.is_avoided(validator, now + ms))
+                    .unwrap()
+                    .to_string()
             }
             ["rounds"] => {
-                let polls = self.unnamed.iter_mut().map(|it| it.poll(&mut self.roster, now));
+                let polls = self.unnamed.iter_mut().map(|it| it.poll(&mut self.directory, now));
                 polls.filter(|begun| !begun.is_empty()).count().to_string()
             }
             ["settle", ordered] => {
@@ -162,10 +167,11 @@ impl Replay {
 
     fn poll(&mut self, name: &str, next: Option<Attempt>, now: u64) -> String {
         let (delivery, asked) = self.named.get_mut(name).unwrap();
-        if delivery.is_over(&self.roster, now) {
+        if delivery.is_over(&self.directory, now) {
             return self.verdict(name, now);
         }
-        let requests = Vec::from_iter(next.into_iter().chain(delivery.poll(&mut self.roster, now)));
+        let requests =
+            Vec::from_iter(next.into_iter().chain(delivery.poll(&mut self.directory, now)));
         assert!(delivery.deadline() > now, "it would spin");
         asked.extend(&requests);
         let show =
@@ -180,7 +186,7 @@ impl Replay {
 
     fn verdict(&self, name: &str, now: u64) -> String {
         let code = |problem: &Problem| serde_json::json!(problem.code).to_string().replace('"', "");
-        let refusal = self.named[name].0.refusal(&self.roster, now);
+        let refusal = self.named[name].0.refusal(&self.directory, now);
         refusal.map_or("unknown".into(), |problem| {
             format!("unknown, as they refuse {}", code(&problem))
         })
@@ -188,10 +194,10 @@ impl Replay {
 
     fn settle(&mut self, deliveries: Vec<Delivery>, ordered: u64, now: u64) -> String {
         for mut delivery in deliveries {
-            delivery.certified(&mut self.roster, ordered, now);
-            delivery.close(&mut self.roster);
+            delivery.certified(&mut self.directory, ordered, now);
+            delivery.close(&mut self.directory);
         }
-        let avoided = (0..self.validators).filter(|&it| self.roster.is_avoided(it, now));
+        let avoided = (0..self.validators).filter(|&it| self.directory.is_avoided(it, now));
         Vec::from_iter(avoided.map(|it| it.to_string())).join(" ")
     }
 }

@@ -10,7 +10,7 @@ use std::{
 
 use tallyrun_client::{
     Verdict,
-    policy::{Delivery, Reply, Role, Roster, TICK_MS, Terms},
+    policy::{Delivery, Directory, Reply, Role, TICK_MS, Terms},
 };
 use tallyrun_protocol::{AccountId, Entry, PartyId, Transaction, development};
 use tokio::{
@@ -67,7 +67,7 @@ async fn an_envelope_that_takes_long_to_leave_keeps_its_connection() {
 
 /// How many validators get an envelope in ten seconds, while its lead's only sign of life is that it takes an upload.
 fn copies_during_an_upload(bytes: u64) -> usize {
-    let roster = &mut Roster::new(0, [20; 10]);
+    let directory = &mut Directory::new(0, [20; 10]);
     let terms = Terms {
         bytes,
         max_faulty: 3,
@@ -76,16 +76,16 @@ fn copies_during_an_upload(bytes: u64) -> usize {
         lot: 0,
         keeps_order: false,
     };
-    let mut delivery = Delivery::new(terms, roster, 0);
+    let mut delivery = Delivery::new(terms, directory, 0);
     let mut copies = 0;
     for now in (0..10_000).step_by(TICK_MS as usize) {
-        copies += delivery.poll(roster, now).len();
-        let tick = roster.tick(now);
+        copies += delivery.poll(directory, now).len();
+        let tick = directory.tick(now);
         assert!(!tick.lead_fell_silent);
         for other in tick.pings.into_iter().filter(|&validator| validator != 0) {
-            roster.pinged(other, true, now);
+            directory.pinged(other, true, now);
         }
-        roster.uploading(0, now, now);
+        directory.uploading(0, now, now);
     }
     copies
 }
@@ -102,7 +102,7 @@ fn a_lead_that_takes_its_time_over_a_small_envelope_keeps_it_from_nobody() {
 
 #[test]
 fn standbys_that_fail_are_replaced_while_the_lead_takes_its_upload() {
-    let roster = &mut Roster::new(0, [20; 10]);
+    let directory = &mut Directory::new(0, [20; 10]);
     let terms = Terms {
         bytes: 150_000,
         max_faulty: 3,
@@ -111,14 +111,14 @@ fn standbys_that_fail_are_replaced_while_the_lead_takes_its_upload() {
         lot: 0,
         keeps_order: false,
     };
-    let mut delivery = Delivery::new(terms, roster, 0);
-    let first = delivery.poll(roster, 0);
+    let mut delivery = Delivery::new(terms, directory, 0);
+    let first = delivery.poll(directory, 0);
     for standby in first.into_iter().filter(|it| it.role == Role::Standby).take(2) {
-        delivery.replied(roster, standby, Reply::Failed, 0);
+        delivery.replied(directory, standby, Reply::Failed, 0);
     }
     let mut copies_at = |now| {
-        roster.uploading(0, now, now);
-        delivery.poll(roster, now).len()
+        directory.uploading(0, now, now);
+        delivery.poll(directory, now).len()
     };
     assert_eq!([copies_at(2_000), copies_at(4_000)], [2, 0]);
 }
@@ -126,7 +126,7 @@ fn standbys_that_fail_are_replaced_while_the_lead_takes_its_upload() {
 #[test]
 #[should_panic(expected = "known issue CL30")]
 fn a_lead_and_three_standbys_that_all_lie_cannot_hold_a_large_envelope_for_ten_seconds() {
-    let roster = &mut Roster::new(0, [20; 13]);
+    let directory = &mut Directory::new(0, [20; 13]);
     let terms = Terms {
         bytes: 168_000,
         max_faulty: 4,
@@ -135,11 +135,11 @@ fn a_lead_and_three_standbys_that_all_lie_cannot_hold_a_large_envelope_for_ten_s
         lot: 0,
         keeps_order: false,
     };
-    let mut delivery = Delivery::new(terms, roster, 0);
-    assert_eq!(delivery.poll(roster, 0).len(), 4);
+    let mut delivery = Delivery::new(terms, directory, 0);
+    assert_eq!(delivery.poll(directory, 0).len(), 4);
     let copies_at = |now| {
-        roster.uploading(0, now, now);
-        delivery.poll(roster, now).len()
+        directory.uploading(0, now, now);
+        delivery.poll(directory, now).len()
     };
     let further: usize = (1_000..=10_000).step_by(1_000).map(copies_at).sum();
     assert!(further > 0, "known issue CL30");

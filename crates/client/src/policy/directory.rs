@@ -58,9 +58,9 @@ pub enum Fault {
     Slow,
 }
 
-/// What comes of a [tick](Roster::tick).
+/// What comes of a [tick](Directory::tick).
 pub struct Tick {
-    /// Each is to be pinged, and the outcome [reported](Roster::pinged).
+    /// Each is to be pinged, and the outcome [reported](Directory::pinged).
     pub pings: Vec<usize>,
     /// If so, every delivery is to be polled.
     pub lead_fell_silent: bool,
@@ -68,7 +68,7 @@ pub struct Tick {
     pub lead_was_passed: bool,
 }
 
-pub struct Roster {
+pub struct Directory {
     home: usize,
     records: Vec<Record>,
     nearest_first: Vec<usize>,
@@ -145,14 +145,14 @@ pub(super) struct Place {
     pub period: Option<Period>,
 }
 
-impl Roster {
+impl Directory {
     /// `guesses_ms` stand for the round trips until those are measured.
     pub fn new(home: usize, guesses_ms: impl IntoIterator<Item = u64>) -> Self {
         let record = |round_trip_ms| Record { round_trip_ms, trust: FIRST_TRUST, ..<_>::default() };
         let mut records = Vec::from_iter(guesses_ms.into_iter().map(record));
         records[home].trust = HOME_TRUST;
         let nearest_first = Vec::from_iter(0..records.len());
-        let mut roster = Self {
+        let mut directory = Self {
             home,
             records,
             nearest_first,
@@ -166,8 +166,8 @@ impl Roster {
             places: BTreeMap::new(),
             overload: Overload::default(),
         };
-        roster.sort();
-        roster
+        directory.sort();
+        directory
     }
 
     /// No other places than these, of which the home is one, are ever chosen or pinged.
