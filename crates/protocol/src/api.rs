@@ -205,6 +205,24 @@ pub struct PendingSide {
 }
 
 impl PendingSide {
+    /// Room to [read](Self::read_undated) into.
+    pub const BLANK: Self = Self {
+        height: Height(0),
+        index: 0,
+        instruction: Instruction::BLANK,
+        reference: Reference::BLANK,
+        dated: None,
+    };
+
+    /// From the bytes of a [`PendingInstruction`].
+    #[inline(always)]
+    pub fn read_undated(&mut self, from: &mut crate::codec::Reader<'_>) -> Option<()> {
+        self.height = Height(from.integer()?);
+        self.index = from.integer()?.try_into().ok()?;
+        self.instruction.read(from)?;
+        self.reference.read(from)
+    }
+
     /// Without its further terms, a dated one would read as a trade that settles at once.
     pub fn split(&self) -> (PendingInstruction, Option<Dated>) {
         let Self { height, index, instruction, reference, dated } = *self;

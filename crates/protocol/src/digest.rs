@@ -1,14 +1,22 @@
 //! BLAKE3 hashes, each for a named purpose, and values that are known by theirs.
 
+mod many;
+
 use std::{io, ops::Deref, sync::Arc};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+pub use self::many::Digests;
 use crate::codec::{self, byte_array};
 
 byte_array!(Digest, 32);
 
 const PREFIX: &[u8] = b"tallyrun/";
+/// Most inputs are shorter, and need no allocation.
+const SHORT_BYTES: usize = 256;
+/// BLAKE3 hashes sixteen chunks at once only if they come in one piece, and from a multiple of their
+/// length. So the first sixteen are copied behind their heading.
+const JOINED_BYTES: usize = 16 * blake3::CHUNK_LEN;
 
 impl Default for Digest {
     fn default() -> Self {
@@ -20,37 +28,60 @@ impl Digest {
     pub const ZERO: Self = Self([0; 32]);
 
     /// The hash of `tallyrun/<purpose>\0` followed by `bytes`.
+    #[inline]
     pub fn of_bytes(purpose: &str, bytes: &[u8]) -> Self {
-        // Most are short, and for those one call of the hash takes half the time.
-        let mut buffer = [0; 320];
-        let start = PREFIX.len() + purpose.len() + 1;
+        let mut buffer = [0; SHORT_BYTES];
+        let start = put_heading(&mut buffer, purpose);
         if let Some(whole) = buffer.get_mut(..start + bytes.len()) {
-            whole[..PREFIX.len()].copy_from_slice(PREFIX);
-            whole[PREFIX.len()..start - 1].copy_from_slice(purpose.as_bytes());
             whole[start..].copy_from_slice(bytes);
             return Self(blake3::hash(whole).into());
         }
-        let mut hasher = blake3::Hasher::new();
-        hasher.update(PREFIX).update(purpose.as_bytes()).update(&[0]).update(bytes);
-        Self(hasher.finalize().into())
+        let (first, rest) = bytes.split_at(bytes.len().min(JOINED_BYTES - start));
+        let joined = [&buffer[..start], first].concat();
+        if rest.is_empty() {
+            return Self(blake3::hash(&joined).into());
+        }
+        Self(blake3::Hasher::new().update(&joined).update(rest).finalize().into())
     }
 
-    /// The same over all that a reader gives.
+    /// Half of it, which is all that a hash table needs to mix.
+    #[inline]
+    pub fn short(&self) -> u128 {
+        u128::from_le_bytes(*self.0.last_chunk().expect("it has 32 bytes"))
+    }
+
+    /// The hash of all that a reader gives.
     pub fn of_reader(purpose: &str, reader: impl io::Read) -> io::Result<Self> {
         let mut hasher = blake3::Hasher::new();
         hasher.update(PREFIX).update(purpose.as_bytes()).update(&[0]).update_reader(reader)?;
         Ok(Self(hasher.finalize().into()))
     }
 
-    /// The same over a value's canonical bytes.
+    /// The hash of a value's canonical bytes.
+    #[inline]
     pub fn of<T: Serialize + ?Sized>(purpose: &str, value: &T) -> Self {
-        let mut buffer = [0; 256];
-        match codec::encode_in(&mut buffer, value) {
-            Some(short) => Self::of_bytes(purpose, short),
-            // A buffer that grew with a long one would allocate up to four times its length.
-            None => Self::of_bytes(purpose, &codec::encode(value)),
+        let mut buffer = [0; SHORT_BYTES];
+        let start = put_heading(&mut buffer, purpose);
+        match codec::encode_in(&mut buffer[start..], value) {
+            Ok(len) => Self(blake3::hash(&buffer[..start + len]).into()),
+            Err(len) => Self::of_long(purpose, value, len),
         }
     }
+
+    /// The same, which spares a pass over a long value that is known to have `about` so many bytes.
+    pub(crate) fn of_long<T: Serialize + ?Sized>(purpose: &str, value: &T, about: usize) -> Self {
+        let mut buffer = Vec::with_capacity(PREFIX.len() + purpose.len() + 1 + about);
+        [PREFIX, purpose.as_bytes(), &[0]].iter().for_each(|part| buffer.extend(*part));
+        Self(blake3::hash(&codec::encode_into(buffer, value)).into())
+    }
+}
+
+/// Writes what comes before the bytes into a buffer of zeros, and returns its length.
+#[inline]
+fn put_heading(buffer: &mut [u8], purpose: &str) -> usize {
+    buffer[..PREFIX.len()].copy_from_slice(PREFIX);
+    buffer[PREFIX.len()..][..purpose.len()].copy_from_slice(purpose.as_bytes());
+    PREFIX.len() + purpose.len() + 1
 }
 
 pub trait Identify {

@@ -10,7 +10,7 @@
 use crate::{Decision, RELEASED_PROTOCOL, Reconfiguration, Transaction};
 
 impl Transaction {
-    #[inline]
+    #[inline(always)]
     pub fn first_protocol(&self) -> u32 {
         if self.is_made_up() {
             return RELEASED_PROTOCOL + 1;

@@ -5,7 +5,11 @@ use std::fmt::Display;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, AssetId, Digest, PartyId, Timestamp, TradeId, json::Decimal};
+use crate::{
+    AccountId, AssetId, Digest, Digests, PartyId, Timestamp, TradeId, codec::Reader, json::Decimal,
+};
+
+const ID_PURPOSE: &str = "instruction";
 
 /// The first of a trade's two instructions is `pending`. The second settles both legs or neither, if
 /// it is for the other side and has the same asset, quantity and cash.
@@ -46,10 +50,44 @@ pub enum Side {
 }
 
 impl Instruction {
+    /// Room to [read](Self::read) into.
+    pub(crate) const BLANK: Self = Self {
+        member: PartyId(0),
+        side: Side::Deliver,
+        account: AccountId(0),
+        counterparty: PartyId(0),
+        asset: AssetId(0),
+        quantity: 0,
+        cash: 0,
+        trade: TradeId::BLANK,
+        valid_until: Timestamp(0),
+        hold: false,
+    };
+
+    #[inline(always)]
+    pub(crate) fn read(&mut self, from: &mut Reader<'_>) -> Option<()> {
+        self.member = PartyId(from.integer()?);
+        self.side = if from.bool()? { Side::Receive } else { Side::Deliver };
+        self.account = AccountId(from.integer()?);
+        self.counterparty = PartyId(from.integer()?);
+        self.asset = AssetId(from.integer()?);
+        self.quantity = from.integer()?;
+        self.cash = from.integer()?;
+        self.trade.read(from)?;
+        self.valid_until = Timestamp(from.integer()?);
+        self.hold = from.bool()?;
+        Some(())
+    }
+
     /// The ledger never keeps two instructions with one id: it remembers the first for as long as a
     /// second could arrive.
     pub fn id(&self) -> Digest {
-        Digest::of("instruction", self)
+        Digest::of(ID_PURPOSE, self)
+    }
+
+    /// The id of each, in a third of the time.
+    pub fn ids<'a>(instructions: impl Iterator<Item = &'a Self>) -> Vec<Digest> {
+        Digests::of(ID_PURPOSE, instructions)
     }
 
     /// The last block time at which it can be the first side of its trade, and so the time until which

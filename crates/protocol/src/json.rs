@@ -23,6 +23,7 @@ pub struct Decimal;
 pub struct Count;
 
 impl Decimal {
+    #[inline(always)]
     pub fn serialize<S: Serializer>(value: &u64, to: S) -> Result<S::Ok, S::Error> {
         if to.is_human_readable() { to.collect_str(value) } else { to.serialize_u64(*value) }
     }
@@ -37,8 +38,10 @@ impl Decimal {
 }
 
 impl Count {
+    #[inline(always)]
     pub fn serialize<S: Serializer>(value: &u64, to: S) -> Result<S::Ok, S::Error> {
-        if *value <= MAX_EXACT { to.serialize_u64(*value) } else { Decimal::serialize(value, to) }
+        let is_rounded = to.is_human_readable() && *value > MAX_EXACT;
+        if is_rounded { to.collect_str(value) } else { to.serialize_u64(*value) }
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<u64, D::Error> {

@@ -61,7 +61,9 @@ pub struct Notice {
 
 impl Notice {
     pub fn leaf(&self) -> Digest {
-        Digest::of("notice", self)
+        let most = self.endings.len() * Self::MAX_BYTES_PER_ENDING as usize
+            + self.events.len() * Self::MAX_BYTES_PER_EVENT as usize;
+        Digest::of_long("notice", self, most)
     }
 
     /// What validators file a notice under.
@@ -76,8 +78,10 @@ impl Notice {
 
     /// One for each instruction and each obligation of which it tells the end.
     pub fn ids_of_ends(&self) -> impl Iterator<Item = Digest> {
-        let instructions = self.endings.iter().map(|ending| ending.instruction.id());
-        instructions.chain(self.events.iter().filter_map(|event| event.id_of_end(self.member)))
+        let instructions = Instruction::ids(self.endings.iter().map(|ending| &ending.instruction));
+        instructions
+            .into_iter()
+            .chain(self.events.iter().filter_map(|event| event.id_of_end(self.member)))
     }
 
     /// How many endings or events it has.

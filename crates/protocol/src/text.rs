@@ -9,6 +9,8 @@ use std::{borrow::Cow, fmt, str::FromStr};
 use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
+use crate::codec::Reader;
+
 /// A member's own name for an entry. The ledger only carries it. 35 characters is the length of a
 /// reference in ISO 20022.
 pub type Reference = Text<0, 35>;
@@ -33,6 +35,8 @@ pub struct TextError {
 
 impl<const MIN: usize, const MAX: usize> Text<MIN, MAX> {
     const ERROR: TextError = TextError { min: MIN, max: MAX };
+    /// Room to [read](Self::read) into.
+    pub(crate) const BLANK: Self = Self { bytes: [0; MAX], len: 0 };
 
     #[inline]
     fn from_bytes(text: &[u8]) -> Result<Self, TextError> {
@@ -42,6 +46,32 @@ impl<const MIN: usize, const MAX: usize> Text<MIN, MAX> {
         let mut bytes = [0; MAX];
         bytes[..text.len()].copy_from_slice(text);
         Ok(Self { bytes, len: text.len() as u8 })
+    }
+
+    /// It looks at `MAX` bytes whatever the length, which takes no branch and no call.
+    #[inline(always)]
+    pub(crate) fn read(&mut self, from: &mut Reader<'_>) -> Option<()> {
+        const MASKS: [[u8; 64]; 2] = [[0xff; 64], [0; 64]];
+        self.len = from.byte()?;
+        let window = from.0.first_chunk::<MAX>();
+        let text = from.0.split_off(..self.len.into())?;
+        let Some(window) = window.filter(|_| (MIN..=MAX).contains(&text.len())) else {
+            return Self::from_bytes(text).map(|text| *self = text).ok();
+        };
+        let mask = MASKS.as_flattened()[64 - text.len()..].first_chunk::<MAX>()?;
+        let mut unprintable = [0; 16];
+        // The last vector overlaps the one before.
+        for start in (0..MAX).step_by(16).map(|start| start.min(MAX - 16)) {
+            let (mut bytes, mask): ([u8; 16], [u8; 16]) =
+                (*window[start..].first_chunk()?, *mask[start..].first_chunk()?);
+            for at in 0..16 {
+                unprintable[at] |=
+                    bytes[at].wrapping_sub(b' ').saturating_sub(b'~' - b' ') & mask[at];
+                bytes[at] &= mask[at];
+            }
+            self.bytes[start..][..16].copy_from_slice(&bytes);
+        }
+        (unprintable == [0; 16]).then_some(())
     }
 
     #[inline]
@@ -56,7 +86,7 @@ impl<const MIN: usize, const MAX: usize> Text<MIN, MAX> {
 
 impl Default for Reference {
     fn default() -> Self {
-        Self { bytes: [0; _], len: 0 }
+        Self::BLANK
     }
 }
 

@@ -205,6 +205,7 @@ pub enum Transaction {
 
 impl Transaction {
     /// Refuses what makes no sense in any state of the ledger.
+    #[inline(always)]
     pub fn check(&self) -> Result<(), Malformed> {
         use Transaction::*;
         match *self {
@@ -264,6 +265,14 @@ impl Transaction {
             | Pledge(_)
             | Release(_) => Ok(()),
         }
+    }
+
+    /// Whether it is sound, and of a common kind that needs no further check: it has no place of its own
+    /// in an envelope, and no new key.
+    #[inline(always)]
+    pub(crate) fn is_plain(&self) -> bool {
+        matches!(self, Self::Transfer { .. } | Self::Trade { .. } | Self::Instruct(_))
+            && self.check().is_ok()
     }
 
     /// The instruction that it gives, and the further terms of a dated one.

@@ -9,8 +9,10 @@
 //! the worst that it can do in any state, whether or not it succeeds. `journal/work.md` has the
 //! measurements. Every number here is a rule of the protocol, like those of `limits.rs`.
 
+use bytes::Bytes;
+
 use crate::{
-    BatchBody, CertifiedBlock, Content, Decision, Entry, Envelope, Instruction, Notice, Obligation,
+    BatchBody, CertifiedBlock, Decision, Entry, Envelope, Instruction, Notice, Obligation,
     Parameters, Transaction, codec,
 };
 
@@ -51,31 +53,30 @@ const SEATS: u64 = 8 << 10;
 /// A proof of possession of a voting key.
 const PAIRING: u64 = 16 << 10;
 
-impl Content {
-    /// The time that an envelope of this takes, in units of work.
-    pub(crate) fn time(&self) -> u64 {
-        let signers = self.signers.len();
-        let transactions = self.entries.iter().map(|entry| entry.transaction.work(signers));
-        BatchBody::ENVELOPE_WORK + signers as u64 * SIGNATURE + transactions.sum::<u64>()
+/// The sums over an envelope's transactions from which its work follows.
+#[derive(Default)]
+pub(crate) struct Tally {
+    time: u64,
+    instructions: u64,
+}
+
+impl Tally {
+    #[inline(always)]
+    pub(crate) fn add(&mut self, transaction: &Transaction, signers: usize) {
+        self.time += transaction.work(signers);
+        self.instructions += u64::from(transaction.instruction().is_some());
     }
 
-    /// The part of its `time` that its transactions take, in payments.
-    pub(crate) fn payments_in(&self, time: u64) -> u64 {
-        (time - BatchBody::ENVELOPE_WORK - self.signers.len() as u64 * SIGNATURE) / PAYMENT
+    /// The envelope's work, and the part of it that its payer's quota counts.
+    pub(crate) fn work_and_charge(&self, bytes: &Bytes, signers: usize) -> (u64, u64) {
+        let size = BatchBody::least_work(bytes) + ENDING_BYTES * self.instructions;
+        let time = BatchBody::ENVELOPE_WORK + signers as u64 * SIGNATURE + self.time;
+        (size.max(time), size.max(time - ROOM_FOR_ENDINGS * self.instructions))
     }
 
-    /// The part of its time which no quota counts.
-    pub(crate) fn uncharged_time(&self) -> u64 {
-        ROOM_FOR_ENDINGS * self.instructions()
-    }
-
-    /// What counts as bytes of an envelope of this, beside those that it has.
-    pub(crate) fn extra_bytes(&self) -> u64 {
-        ENDING_BYTES * self.instructions()
-    }
-
-    fn instructions(&self) -> u64 {
-        self.entries.iter().filter(|entry| entry.transaction.instruction().is_some()).count() as u64
+    /// The time that the transactions take, in payments.
+    pub(crate) fn payments(&self) -> u64 {
+        self.time / PAYMENT
     }
 }
 
@@ -89,7 +90,7 @@ impl Entry {
 
 impl Transaction {
     /// The time that it takes in an envelope with this many signers, in units of work.
-    #[inline]
+    #[inline(always)]
     pub fn work(&self, signers: usize) -> u64 {
         // Any of the signers may be a venue that one of the two members has mandated.
         let venues = signers.saturating_sub(1) as u64 / 2;
