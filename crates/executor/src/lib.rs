@@ -16,6 +16,7 @@
 //!
 //! No transaction runs more than twice, because its second run sees nothing speculative.
 
+mod cache;
 mod counters;
 mod frontier;
 mod journal;
@@ -27,6 +28,7 @@ mod versions;
 
 use std::hash::Hash;
 
+pub use cache::{prefetch, prefetch_unaligned};
 pub use journal::{Exact, Journal, serial};
 pub use team::{Engine, Executor, Team};
 

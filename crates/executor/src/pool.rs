@@ -18,6 +18,8 @@ struct Shared {
     job: RwLock<Option<Job<'static>>>,
     /// Whether each helper has been called since it last looked.
     called: Vec<OwnLine<AtomicBool>>,
+    /// Whether the latest job is so short that a wake-up would count beside it.
+    is_brief: AtomicBool,
     stopping: AtomicBool,
 }
 
@@ -42,6 +44,7 @@ impl Pool {
         let shared = Arc::new(Shared {
             job: RwLock::new(None),
             called: (0..helpers).map(|_| OwnLine(AtomicBool::new(false))).collect(),
+            is_brief: AtomicBool::new(false),
             stopping: AtomicBool::new(false),
         });
         let spawn = |number| {
@@ -57,9 +60,10 @@ impl Pool {
         self.helpers.len()
     }
 
+    /// If it `is_brief`, threads stay awake for the next step.
     pub(crate) fn map<I: Send, O: Send>(
         &self,
-        helpers: usize,
+        (helpers, is_brief): (usize, bool),
         items: impl IntoIterator<Item = I>,
         work: impl Fn(I) -> O + Sync,
     ) -> Vec<O> {
@@ -71,7 +75,7 @@ impl Pool {
         };
         let tasks: Vec<_> = items.into_iter().map(task).collect();
         let threads = tasks.len().clamp(1, helpers + 1);
-        self.run(threads - 1, &|number| {
+        self.run((threads - 1, is_brief), &|number| {
             let own = tasks.iter().skip(number).step_by(threads);
             for OwnLine(task) in own.chain(&tasks) {
                 if !task.claimed.load(Relaxed) && !task.claimed.swap(true, Relaxed) {
@@ -85,7 +89,7 @@ impl Pool {
     }
 
     /// Runs `job` here and on up to `helpers` other threads, and returns once all have left it.
-    fn run(&self, helpers: usize, job: Job<'_>) {
+    fn run(&self, (helpers, is_brief): (usize, bool), job: Job<'_>) {
         // A lock that an earlier caller's panic has poisoned is taken all the same.
         let turn = self.turn.try_lock();
         if matches!(turn, Err(TryLockError::WouldBlock)) {
@@ -98,6 +102,7 @@ impl Pool {
         // SAFETY: Only the lifetime changes. Helpers use the reference under the read lock alone,
         // and `Posting` removes it under the write lock before this function returns or unwinds.
         let lent = unsafe { std::mem::transmute::<Job<'_>, Job<'static>>(job) };
+        self.shared.is_brief.store(is_brief, Relaxed);
         let _posting = Posting(&self.shared);
         *ignore_poison(self.shared.job.write()) = Some(lent);
         self.call(helpers);
@@ -129,7 +134,7 @@ impl Shared {
     fn help(&self, number: usize) {
         let OwnLine(called) = &self.called[number - 1];
         loop {
-            linger(|| called.load(Relaxed));
+            linger(|| !self.is_brief.load(Relaxed) || called.load(Relaxed));
             while !called.swap(false, Acquire) {
                 thread::park();
             }
@@ -148,7 +153,7 @@ struct Posting<'a>(&'a Shared);
 
 impl Drop for Posting<'_> {
     fn drop(&mut self) {
-        linger(|| self.0.job.try_write().is_ok());
+        linger(|| !self.0.is_brief.load(Relaxed) || self.0.job.try_write().is_ok());
         *ignore_poison(self.0.job.write()) = None;
     }
 }

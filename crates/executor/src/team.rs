@@ -14,6 +14,9 @@ const DEFAULT_GRAIN: NonZeroUsize = NonZeroUsize::new(400).unwrap();
 /// has written or read is still in the cache for the next. Each step ends in a wait for the
 /// slowest thread, so shorter rounds lose on a busy machine.
 const ROUND_PER_THREAD: usize = 25_000;
+/// With more transactions than this for each thread, the wake-ups between steps are a few hundredths of a
+/// block's time, and staying awake would be a tenth of its processor time.
+const BRIEF_PER_THREAD: usize = 4_000;
 
 /// Threads that sleep until there is a block to run. The caller's thread counts as one of them.
 pub struct Executor {
@@ -61,7 +64,8 @@ pub trait Engine {
 
 impl Engine for Executor {
     fn team(&self, transactions: usize) -> Team<'_> {
-        Team { executor: self, threads: (transactions / self.grain).clamp(1, self.threads()) }
+        let threads = (transactions / self.grain).clamp(1, self.threads());
+        Team { executor: self, threads, is_brief: transactions / threads < BRIEF_PER_THREAD }
     }
 
     fn execute<S: Store, T: Transaction<S>>(
@@ -117,6 +121,7 @@ impl Executor {
 pub struct Team<'a> {
     executor: &'a Executor,
     threads: usize,
+    is_brief: bool,
 }
 
 impl Team<'_> {
@@ -130,7 +135,7 @@ impl Team<'_> {
         items: impl IntoIterator<Item = I>,
         task: impl Fn(I) -> O + Sync,
     ) -> Vec<O> {
-        self.executor.pool.map(self.threads - 1, items, task)
+        self.executor.pool.map((self.threads - 1, self.is_brief), items, task)
     }
 
     /// Cuts `0..len` into pieces for [`Team::map`]. Each round of them shares out half of what is

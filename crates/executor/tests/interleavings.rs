@@ -45,8 +45,14 @@ macro_rules! scheduler_on {
                 model.check(move || {
                     let pool = std::mem::ManuallyDrop::new(pool::Pool::new(helpers));
                     let cells = [0; 3].map(|zero| super::Unlocked(super::UnsafeCell::new(zero)));
-                    assert_eq!(pool.map(wanted, &cells, super::Unlocked::increment), [1, 1, 1]);
-                    assert_eq!(pool.map(wanted, &cells[1..], super::Unlocked::increment), [2, 2]);
+                    assert_eq!(
+                        pool.map((wanted, false), &cells, super::Unlocked::increment),
+                        [1, 1, 1]
+                    );
+                    assert_eq!(
+                        pool.map((wanted, false), &cells[1..], super::Unlocked::increment),
+                        [2, 2]
+                    );
                     drop(std::mem::ManuallyDrop::into_inner(pool));
                 });
             }
