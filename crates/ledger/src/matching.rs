@@ -12,20 +12,22 @@
 use std::hash::BuildHasher;
 
 use hashbrown::{HashTable, hash_table::Entry};
-use tallyrun_executor::{Team, View};
+use tallyrun_executor::{Team, View, prefetch_unaligned};
 use tallyrun_protocol::api::PendingSide;
 use tallyrun_protocol::{
-    Cancellation, Dated, DatedInstruction, Digest, Height, Instruction, Outcome, Reference,
-    Timestamp, Transaction,
+    AccountId, Cancellation, Dated, DatedInstruction, Digest, Height, Instruction, Outcome,
+    PartyId, Reference, Timestamp, TradeId, Transaction,
 };
 
 use crate::movement::{Failure, require};
-use crate::{Balance, Books, TradeKey};
+use crate::{Balance, Books, KeptAs, TradeKey};
 
 /// The fewest steps that are worth handing to a thread.
 pub(crate) const LEAST_PIECE: usize = 256;
 /// So many threads can look for the trades that are named more than once.
 const PARTS: usize = 16;
+/// How many items ahead a loop asks for the instruction that it will read.
+pub(crate) const AHEAD: usize = 12;
 
 #[derive(Clone, Copy)]
 pub(crate) enum Request<'a> {
@@ -76,11 +78,22 @@ impl<'a> Request<'a> {
         }
     }
 
-    fn trade(self) -> TradeKey {
+    /// The two members, and the trade's id.
+    #[inline]
+    fn trade(self) -> (PartyId, PartyId, &'a TradeId) {
         match self {
-            Self::Instruct(instruction) => TradeKey::of(instruction.cancellation()),
-            Self::InstructDated(side) => TradeKey::of(side.instruction.cancellation()),
-            Self::Cancel(cancellation) => TradeKey::of(*cancellation),
+            Self::Instruct(own)
+            | Self::InstructDated(DatedInstruction { instruction: own, .. }) => {
+                (own.member, own.counterparty, &own.trade)
+            }
+            Self::Cancel(own) => (own.member, own.counterparty, &own.trade),
+        }
+    }
+
+    #[inline]
+    fn prefetch(self) {
+        if let Self::Instruct(instruction) = self {
+            prefetch_unaligned(instruction);
         }
     }
 }
@@ -113,7 +126,7 @@ impl<'a> Step<'a> {
 
 /// A [`PendingSide`] whose parts stay where they are.
 #[derive(Clone, Copy)]
-pub(crate) struct Given<'a> {
+pub struct Given<'a> {
     pub height: Height,
     pub index: u32,
     pub instruction: &'a Instruction,
@@ -202,6 +215,8 @@ pub(crate) struct Trade {
     before_block: Stage,
     /// Its place in [`Matching::found`], if that stage is the pending one.
     pending: (u32, u32),
+    /// That side's account, which a match will touch.
+    account: Option<u32>,
     /// Only if it is named more than once.
     counter: Option<Balance>,
 }
@@ -258,7 +273,8 @@ impl<'a> Matching<'a> {
     /// Finds each step's trade among the kept instructions. Returns all steps, in consecutive pieces.
     fn look_up(&mut self, books: &impl Books, team: Team<'_>) -> Vec<Parts> {
         let key = TradeKey(Digest::ZERO);
-        let unused = Trade { key, before_block: Stage::Unused, pending: (0, 0), counter: None };
+        let before_block = Stage::Unused;
+        let unused = Trade { key, before_block, pending: (0, 0), account: None, counter: None };
         self.trades = vec![unused; self.steps.len()];
         // Secret, because members choose their trade ids. It affects speed alone.
         let hasher = foldhash::fast::RandomState::default();
@@ -268,27 +284,31 @@ impl<'a> Matching<'a> {
             .into_iter()
             .map(|range| (rest.split_off_mut(..range.len()).expect("the pieces add up"), range));
         let pieces = team.map(pieces.zip(0..), |((trades, range), piece)| {
-            let steps = &self.steps[range.clone()];
-            let keys = Vec::from_iter(steps.iter().map(|step| step.request.trade()));
+            let keys = TradeKey::of_each(range.clone().map(|position| {
+                self.steps.get(position + AHEAD).inspect(|later| later.request.prefetch());
+                self.steps[position].request.trade()
+            }));
             let mut parts: Parts =
                 std::array::from_fn(|_| Vec::with_capacity(2 * keys.len() / PARTS));
             let mut found = Vec::with_capacity(keys.len() * 2 / 3);
-            let mut nth = 0;
-            books.find_kept(&keys).for_each(|kept| {
-                let (key, position) = (keys[nth], (range.start + nth) as u32);
-                let pending = (piece, found.len() as u32);
-                let before_block = match kept {
-                    None => Stage::Unused,
-                    Some(None) => Stage::Used,
-                    Some(Some(side)) => {
-                        found.push(side);
-                        Stage::Pending(Source::Kept(position))
+            let all_kept = books.find_kept(&keys, &mut found);
+            let mut sides = (0..).zip(&found);
+            let each = keys.into_iter().zip(all_kept).zip(range.start as u32..);
+            for (trade, ((key, kept), position)) in trades.iter_mut().zip(each) {
+                trade.key = key;
+                match kept {
+                    KeptAs::Nothing => {}
+                    KeptAs::Ended => trade.before_block = Stage::Used,
+                    KeptAs::Pending => {
+                        let (nth, side) = sides.next().expect("each pending side was found");
+                        trade.before_block = Stage::Pending(Source::Kept(position));
+                        trade.pending = (piece, nth);
+                        trade.account = Some(side.instruction.account.0 as u32);
                     }
-                };
-                trades[nth] = Trade { key, before_block, pending, counter: None };
-                parts[usize::from(key.0.0[0]) % PARTS].push((position, hasher.hash_one(key)));
-                nth += 1;
-            });
+                }
+                let hash = hasher.hash_one(key.0.short());
+                parts[usize::from(key.0.0[0]) % PARTS].push((position, hash));
+            }
             (parts, found)
         });
         let parts;
@@ -336,6 +356,24 @@ impl<'a> Matching<'a> {
     #[inline]
     pub(crate) fn step(&self, index: u32) -> &Step<'a> {
         &self.steps[self.positions[index as usize] as usize]
+    }
+
+    /// That of the side which was kept for the trade of the transaction with this index, if there is one.
+    #[inline]
+    pub(crate) fn waiting_account(&self, index: u32) -> Option<AccountId> {
+        let account = self.trades[self.positions[index as usize] as usize].account?;
+        Some(AccountId(account.into()))
+    }
+
+    /// For a loop that goes through the steps, and has come to this position.
+    #[inline]
+    pub(crate) fn prefetch_after(&self, position: usize) {
+        let later = position + AHEAD;
+        let Some((step, trade)) = self.steps.get(later).zip(self.trades.get(later)) else { return };
+        step.request.prefetch();
+        if trade.account.is_some() {
+            prefetch_unaligned(&self.kept(later as u32).instruction);
+        }
     }
 
     pub(crate) fn instruction(&self, source: Source) -> &Instruction {
@@ -415,6 +453,7 @@ impl<'a> Matching<'a> {
         step: &Step<'s>,
     ) -> Result<Move<'s>, Outcome> {
         let position = self.positions[step.index as usize] as usize;
+        self.prefetch_after(position);
         let expected = self.stage_at(position, &self.forecasts);
         let Some(counter) = self.trades[position].counter else {
             return self.decide(expected, step);

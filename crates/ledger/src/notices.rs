@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use tallyrun_protocol::codec::push_with;
 use tallyrun_protocol::{DatedEnd, DatedInstruction, End, Ending, Event, Notice, PartyId, What};
 
 use crate::Registry;
@@ -54,10 +55,11 @@ impl Lists {
     /// `coming` says how many are about to be added, with this one.
     #[inline]
     pub(crate) fn end(&mut self, side: Given<'_>, end: AnyEnd, coming: usize) {
-        let Given { instruction: &instruction, reference: &reference, dated, .. } = side;
+        let Given { instruction, reference, dated, .. } = side;
         let (end, index) = match end {
             AnyEnd::Plain(end) if dated.is_none() => {
-                return push(&mut self.endings, Ending { instruction, reference, end }, coming);
+                let ending = || Ending { instruction: *instruction, reference: *reference, end };
+                return push(&mut self.endings, ending, coming);
             }
             AnyEnd::Plain(End::Cancelled { index }) => (DatedEnd::Cancelled, Some(index)),
             AnyEnd::Plain(End::Expired) => (DatedEnd::Expired, None),
@@ -65,19 +67,20 @@ impl Lists {
             AnyEnd::Dated(end, index) => (end, Some(index)),
         };
         let dated = *dated.expect("only a dated instruction ends in this way");
-        let what = What::Instruction { end, instruction: DatedInstruction { instruction, dated } };
-        push(&mut self.events, Event { index, postings: Vec::new(), reference, what }, coming);
+        let instruction = DatedInstruction { instruction: *instruction, dated };
+        let (what, reference) = (What::Instruction { end, instruction }, *reference);
+        push(&mut self.events, || Event { index, postings: Vec::new(), reference, what }, coming);
     }
 
     pub(crate) fn tell(&mut self, event: Event) {
-        push(&mut self.events, event, 1);
+        push(&mut self.events, || event, 1);
     }
 }
 
 #[inline]
-fn push<T>(lists: &mut Vec<Vec<T>>, item: T, coming: usize) {
+fn push<T>(lists: &mut Vec<Vec<T>>, make: impl FnOnce() -> T, coming: usize) {
     if lists.last().is_none_or(|last| last.len() == Notice::MAX_ENDINGS) {
         lists.push(Vec::with_capacity(coming.min(Notice::MAX_ENDINGS)));
     }
-    lists.last_mut().expect("there is one").push(item);
+    push_with(lists.last_mut().expect("there is one"), make);
 }

@@ -121,10 +121,17 @@ impl<B: Books> tallyrun_executor::Transaction<B> for Group<'_> {
     #[inline]
     fn hints(&self) -> impl Iterator<Item = Balance> {
         // A trade's cash is kept beside the accounts' standing, so it needs no hint of its own.
-        let sides = self.transactions().filter_map(|(_, transaction)| {
+        let sides = self.transactions().filter_map(|(position, transaction)| {
             let Leg { from, to, asset, .. } = transaction.legs()?.delivery;
             let first = from.account().or(to.account())?;
-            let second = to.account().unwrap_or(first);
+            let second = match transaction.instruction() {
+                Some(_) => {
+                    let (matching, _) = self.source.prepared.get()?;
+                    matching.waiting_account(self.source.first_index + u32::from(position))
+                }
+                None => to.account(),
+            };
+            let second = second.unwrap_or(first);
             Some([first, second].map(|account| Balance::new(account, asset)))
         });
         sides.flatten()

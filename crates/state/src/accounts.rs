@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use tallyrun_executor::{Store, Team};
 use tallyrun_ledger::{
-    Balance, Books, HoldingChange, Kept, Overdue, Owed, Registry, Shifts, Standing, Sums, TradeKey,
+    Balance, Books, HoldingChange, Keeping, KeptAs, Overdue, Owed, Registry, Shifts, Standing,
+    Sums, TradeKey,
 };
 use tallyrun_protocol::api::PendingSide;
 use tallyrun_protocol::record::{PER_LEAF, Record};
@@ -286,11 +287,11 @@ impl Books for Accounts {
     }
 
     #[inline]
-    fn find_kept(&self, trades: &[TradeKey]) -> impl Iterator<Item = Option<Option<PendingSide>>> {
-        self.instructions.find(trades)
+    fn find_kept(&self, trades: &[TradeKey], pending: &mut Vec<PendingSide>) -> Vec<KeptAs> {
+        self.instructions.find(trades, pending)
     }
 
-    fn keep(&mut self, kept: Vec<Vec<Kept>>, team: Team<'_>) {
+    fn keep(&mut self, kept: Vec<Vec<Keeping<'_>>>, team: Team<'_>) {
         self.instructions.keep(kept, team);
     }
 

@@ -9,16 +9,15 @@ mod lists;
 mod page;
 mod shard;
 
-use std::sync::Arc;
-
 use itertools::Itertools;
 use tallyrun_executor::{Engine, Team};
-use tallyrun_ledger::{Kept, Overdue, TradeKey};
+use tallyrun_ledger::{Keeping, KeptAs, Overdue, TradeKey};
 use tallyrun_protocol::api::{PendingSide, Whose};
 use tallyrun_protocol::{Digest, Height, PartyId, Timestamp};
+use triomphe::Arc;
 
 use self::dues::{Found, start_of};
-use self::line::{Line, Queue};
+use self::line::{Line, Lines, Queue};
 pub(crate) use self::page::Page;
 use self::shard::{Overwritten, Shard};
 use crate::page_tree::{LINES, PageTree, Slot, place_of};
@@ -61,33 +60,30 @@ impl Instructions {
         Self { digest: digest_of(&instructions.page_roots()), ..instructions }
     }
 
-    /// For each trade: nothing if none of its sides is kept, or else the one that is pending, if any.
-    #[inline]
-    pub(crate) fn find(
-        &self,
-        trades: &[TradeKey],
-    ) -> impl Iterator<Item = Option<Option<PendingSide>>> {
-        trades.chunks(STRIDE).flat_map(move |stride| {
-            let each = || stride.iter().map(move |&trade| (&self.shards[shard_of(trade)], trade));
-            each().for_each(|(shard, trade)| shard.prefetch_entry(trade));
-            each().for_each(|(shard, trade)| shard.prefetch_lines(trade));
-            each().for_each(|(shard, trade)| shard.prefetch_terms(trade));
-            // While an instruction is pending, it is the only one that is kept for its trade.
-            each().map(|(shard, trade)| shard.find(trade).map(Line::pending))
-        })
+    /// What is kept of each trade. The sides that are pending are appended to `pending`.
+    pub(crate) fn find(&self, trades: &[TradeKey], pending: &mut Vec<PendingSide>) -> Vec<KeptAs> {
+        let mut all_kept = vec![KeptAs::Nothing; trades.len()];
+        let shard = |trade| &self.shards[shard_of(trade)];
+        let mut likely = Vec::with_capacity(STRIDE);
+        for (stride, kept) in trades.chunks(STRIDE).zip(all_kept.chunks_mut(STRIDE)) {
+            stride.iter().for_each(|&trade| shard(trade).prefetch_entry(trade));
+            likely.extend(stride.iter().enumerate().filter_map(|(nth, &trade)| {
+                Some((nth, trade, shard(trade).prefetch_likely_line(trade)?))
+            }));
+            likely.iter().for_each(|&(_, trade, slot)| shard(trade).prefetch_terms(slot));
+            for (nth, trade, slot) in likely.drain(..) {
+                kept[nth] = shard(trade).find(trade, slot, pending);
+            }
+        }
+        all_kept
     }
 
-    pub(crate) fn keep(&mut self, pieces: Vec<Vec<Kept>>, team: Team<'_>) {
-        let sorted = team.map(&pieces, |piece| {
-            let mut parts: [Vec<&Kept>; SHARDS] = Default::default();
-            piece.iter().for_each(|kept| parts[shard_of(kept.trade)].push(kept));
-            parts
-        });
+    /// Each piece is encoded and hashed where its instructions lie together, so a shard reads only its own lines.
+    pub(crate) fn keep(&mut self, pieces: Vec<Vec<Keeping<'_>>>, team: Team<'_>) {
+        let sorted = team.map(pieces, |piece| Lines::of::<SHARDS>(&piece, shard_of));
         team.map(self.shards.iter_mut().enumerate(), |(number, shard)| {
-            shard.keep(&Vec::from_iter(sorted.iter().flat_map(|parts| &parts[number]).copied()));
+            shard.keep(sorted.iter().flat_map(|parts| parts[number].iter()));
         });
-        // Memory is freed fastest by the thread that allocated it.
-        team.map(pieces, drop);
     }
 
     pub(crate) fn take_overdue(&mut self, now: Timestamp, most: usize, team: Team<'_>) -> Overdue {

@@ -7,12 +7,13 @@ use std::hash::BuildHasher;
 use foldhash::quality::RandomState;
 use tallyrun_protocol::Digest;
 
+use crate::free_slots::bits_of;
 use crate::memory::prefetch;
 use crate::page_tree::Slot;
 
 /// An array grows all at once, so there are several, and none is large enough to hold up a block.
 const ARRAYS: usize = 16;
-const LEAST_PLACES: usize = 16;
+const PER_BUCKET: usize = 7;
 
 /// A key can have several slots. Only part of its hash is kept, so the caller must look into each.
 #[derive(Default)]
@@ -22,39 +23,54 @@ pub(crate) struct SlotTable {
     hasher: RandomState,
 }
 
-/// Open addressing. An entry is 32 bits of the hash and then the slot plus one. Zero is a free place.
+/// An entry is in the first bucket from its hash's on that had room for it.
 struct Array {
-    entries: Vec<u64>,
+    buckets: Vec<Bucket>,
     len: usize,
+}
+
+/// One line of the cache, which is searched without a branch.
+#[derive(Clone, Copy, Default)]
+#[repr(C, align(64))]
+struct Bucket {
+    /// Zero is a free place. The last is never used, and makes them a whole vector.
+    hashes: [u32; PER_BUCKET + 1],
+    slots: [Slot; PER_BUCKET],
+    /// How many entries found it full, and went on.
+    passed: u32,
+}
+
+impl Bucket {
+    /// A bit for each place that has this hash.
+    #[inline]
+    fn places_of(&self, hash: u32) -> u64 {
+        let mut bits = 0;
+        for (place, &held) in self.hashes.iter().enumerate() {
+            bits |= u32::from(held == hash) << place;
+        }
+        u64::from(bits) % (1 << PER_BUCKET)
+    }
 }
 
 impl Default for Array {
     fn default() -> Self {
-        Self { entries: vec![0; LEAST_PLACES], len: 0 }
+        Self { buckets: vec![Bucket::default()], len: 0 }
     }
-}
-
-fn entry(hash: u32, slot: Slot) -> u64 {
-    u64::from(hash) << 32 | (u64::from(slot) + 1)
-}
-
-fn hash_in(entry: u64) -> u32 {
-    (entry >> 32) as u32
 }
 
 impl SlotTable {
     /// The key's array, and its hash there.
     #[inline]
     fn address(&self, key: &Digest) -> (usize, u32) {
-        let hash = self.hasher.hash_one(key);
-        ((hash >> 32) as usize % ARRAYS, hash as u32)
+        let hash = self.hasher.hash_one(key.short());
+        ((hash >> 32) as usize % ARRAYS, (hash as u32).max(1))
     }
 
     #[inline]
     pub(crate) fn prefetch(&self, key: &Digest) {
         let (array, hash) = self.address(key);
         let array = &self.arrays[array];
-        prefetch(&array.entries[hash as usize & array.mask()]);
+        prefetch(&array.buckets[array.nth_for(hash, 0)]);
     }
 
     /// All of the key's slots, and perhaps others.
@@ -62,8 +78,21 @@ impl SlotTable {
     pub(crate) fn slots(&self, key: &Digest) -> impl Iterator<Item = Slot> + use<'_> {
         let (array, hash) = self.address(key);
         let array = &self.arrays[array];
-        let used = array.run(hash).map(|at| array.entries[at]).take_while(|&entry| entry != 0);
-        used.filter(move |&entry| hash_in(entry) == hash).map(|entry| entry as u32 - 1)
+        let (mut bucket, mut steps) = (&array.buckets[array.nth_for(hash, 0)], 1);
+        let mut places = bits_of(bucket.places_of(hash));
+        std::iter::from_fn(move || {
+            loop {
+                if let Some(place) = places.next() {
+                    return Some(bucket.slots[place]);
+                }
+                if bucket.passed == 0 || steps == array.buckets.len() {
+                    return None;
+                }
+                bucket = &array.buckets[array.nth_for(hash, steps)];
+                places = bits_of(bucket.places_of(hash));
+                steps += 1;
+            }
+        })
     }
 
     #[inline]
@@ -71,10 +100,10 @@ impl SlotTable {
         let (array, hash) = self.address(key);
         let array = &mut self.arrays[array];
         array.len += 1;
-        if 3 * array.len > 2 * array.entries.len() {
-            array.resize(2 * array.entries.len());
+        if 4 * array.len > 3 * PER_BUCKET * array.buckets.len() {
+            array.resize(2 * array.buckets.len());
         }
-        array.place(entry(hash, slot));
+        array.place(hash, slot);
     }
 
     /// It must be there.
@@ -82,54 +111,54 @@ impl SlotTable {
     pub(crate) fn remove(&mut self, key: &Digest, slot: Slot) {
         let (array, hash) = self.address(key);
         let array = &mut self.arrays[array];
-        array.remove(entry(hash, slot));
+        array.remove(hash, slot);
         array.len -= 1;
-        if 8 * array.len + LEAST_PLACES < array.entries.len() {
-            array.resize(array.entries.len() / 2);
+        if array.len + 1 < array.buckets.len() {
+            array.resize(array.buckets.len() / 2);
         }
     }
 }
 
 impl Array {
+    /// The bucket that an entry with this hash tries after so many others.
     #[inline]
-    fn mask(&self) -> usize {
-        self.entries.len() - 1
+    fn nth_for(&self, hash: u32, steps: usize) -> usize {
+        (hash as usize + steps) & (self.buckets.len() - 1)
     }
 
-    /// The places in which an entry with this hash is looked for.
-    #[inline]
-    fn run(&self, hash: u32) -> impl Iterator<Item = usize> + use<> {
-        let mask = self.mask();
-        (0..mask + 1).map(move |step| (hash as usize + step) & mask)
-    }
-
-    fn resize(&mut self, places: usize) {
-        let old = std::mem::replace(&mut self.entries, vec![0; places]);
-        old.into_iter().filter(|&entry| entry != 0).for_each(|entry| self.place(entry));
-    }
-
-    #[inline]
-    fn place(&mut self, entry: u64) {
-        let free = self.run(hash_in(entry)).find(|&at| self.entries[at] == 0);
-        self.entries[free.expect("an array is never full")] = entry;
-    }
-
-    /// Later entries of the run move up, so that no search ends at the hole.
-    #[inline]
-    fn remove(&mut self, entry: u64) {
-        let mask = self.mask();
-        let found = self.run(hash_in(entry)).find(|&at| self.entries[at] == entry);
-        let mut hole = found.expect("it was inserted");
-        let mut at = (hole + 1) & mask;
-        while self.entries[at] != 0 {
-            let home = hash_in(self.entries[at]) as usize;
-            if at.wrapping_sub(home) & mask >= at.wrapping_sub(hole) & mask {
-                self.entries[hole] = self.entries[at];
-                hole = at;
-            }
-            at = (at + 1) & mask;
+    fn resize(&mut self, buckets: usize) {
+        for old in std::mem::replace(&mut self.buckets, vec![Bucket::default(); buckets]) {
+            let entries = old.hashes.into_iter().zip(old.slots).filter(|&(hash, _)| hash != 0);
+            entries.for_each(|(hash, slot)| self.place(hash, slot));
         }
-        self.entries[hole] = 0;
+    }
+
+    /// An array is never full.
+    #[inline]
+    fn place(&mut self, hash: u32, slot: Slot) {
+        for steps in 0.. {
+            let at = self.nth_for(hash, steps);
+            let bucket = &mut self.buckets[at];
+            if let Some(free) = bits_of(bucket.places_of(0)).next() {
+                (bucket.hashes[free], bucket.slots[free]) = (hash, slot);
+                return;
+            }
+            bucket.passed += 1;
+        }
+    }
+
+    #[inline]
+    fn remove(&mut self, hash: u32, slot: Slot) {
+        for steps in 0.. {
+            let at = self.nth_for(hash, steps);
+            let bucket = &mut self.buckets[at];
+            if let Some(own) = bits_of(bucket.places_of(hash)).find(|&at| bucket.slots[at] == slot)
+            {
+                bucket.hashes[own] = 0;
+                return;
+            }
+            bucket.passed = bucket.passed.checked_sub(1).expect("it was inserted");
+        }
     }
 }
 
@@ -158,6 +187,6 @@ mod tests {
                 assert_eq!(table.slots(key).any(|found| found == slot), is_in[slot as usize]);
             }
         }
-        assert!(table.arrays.iter().all(|array| array.entries.len() == LEAST_PLACES));
+        assert!(table.arrays.iter().all(|array| array.buckets.len() <= 2 && array.len == 0));
     }
 }

@@ -5,10 +5,9 @@
 //! whose bound is below what it has found so far, and raises those. So it reads little more than it was
 //! asked for, however much is overdue.
 
-use std::sync::Arc;
-
 use tallyrun_ledger::Due;
 use tallyrun_protocol::{Height, Timestamp};
+use triomphe::Arc;
 
 use super::line::{Queue, due_in};
 use super::page::Page;

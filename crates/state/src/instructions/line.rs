@@ -1,9 +1,11 @@
 //! A kept instruction in the form in which it is hashed and stored.
 
-use tallyrun_ledger::{Due, Kept, StoredSide, TradeKey};
+use tallyrun_ledger::{Due, Keeping, StoredSide, TradeKey};
 use tallyrun_protocol::api::PendingSide;
-use tallyrun_protocol::{Digest, Height, PartyId, Timestamp, codec};
+use tallyrun_protocol::{Digest, Digests, Height, PartyId, Timestamp, codec};
 
+use super::STRIDE;
+use crate::memory::prefetch_unaligned;
 use crate::page_tree::LINE_BYTES;
 
 const MEMBER_AT: usize = 32;
@@ -13,7 +15,7 @@ const INDEX_AT: usize = 56;
 const QUEUE_AT: usize = 60;
 
 const COUNTERPARTY_AT: usize = 32;
-const PENDING_AT: usize = 36;
+pub(super) const PENDING_AT: usize = 36;
 
 /// Pending instructions are removed before those that have ended.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -28,35 +30,12 @@ pub(super) struct Line<'a> {
     /// The trade's key, or the hash of that and the instruction if it is pending. Then every other field
     /// at its full width. It is all zeros in a free slot alone.
     pub hashed: &'a [u8; LINE_BYTES],
-    /// Empty unless it is pending: the trade's key, the counterparty, and the bytes of [`Kept::pending`].
+    /// Empty unless it is pending: the trade's key, the counterparty, and the bytes of a [`StoredSide`].
     pub terms: &'a [u8],
 }
 
 impl<'a> Line<'a> {
     pub(super) const FREE: Self = Self { hashed: &[0; _], terms: &[] };
-
-    /// The line is kept in `buffer`.
-    pub(super) fn of(kept: &Kept, buffer: &'a mut Vec<u8>) -> Self {
-        let Kept { trade, member, due, pending } = kept;
-        buffer.clear();
-        buffer.extend(trade.0.0);
-        buffer.extend([member.0, due.time.0, due.height.0].map(u64::to_le_bytes).as_flattened());
-        buffer.extend(due.index.to_le_bytes());
-        buffer.extend([1 + u8::from(pending.is_some()), 0, 0, 0]);
-        if let Some(whole) = pending {
-            buffer.extend(trade.0.0);
-            buffer.extend((whole.instruction.counterparty.0 as u32).to_le_bytes());
-            *buffer = codec::encode_into(std::mem::take(buffer), &StoredSide::of(Some(whole)));
-            // What is hashed has neither the counterparty nor the tag. A dated one's terms tell it apart.
-            let end = buffer.len();
-            buffer.extend(trade.0.0);
-            buffer.extend_from_within(LINE_BYTES + PENDING_AT + 1..end);
-            let digest = Digest::of_bytes("pending", &buffer[end..]);
-            buffer.truncate(end);
-            buffer[..MEMBER_AT].copy_from_slice(&digest.0);
-        }
-        Self::from_joined(buffer)
-    }
 
     /// From its two parts, one after the other.
     pub(super) fn from_joined(bytes: &'a [u8]) -> Self {
@@ -91,14 +70,15 @@ impl<'a> Line<'a> {
 
     #[inline]
     pub(super) fn pending(self) -> Option<PendingSide> {
-        let stored = postcard::from_bytes::<StoredSide>(self.terms.get(PENDING_AT..)?);
-        stored.expect("the terms were encoded here").pending()
+        let mut side = PendingSide::BLANK;
+        StoredSide::read(self.terms.get(PENDING_AT..)?, &mut side);
+        Some(side)
     }
 
     /// Only of one that is pending. It goes by the tag of [`StoredSide`].
     #[inline]
     pub(super) fn is_dated(self) -> bool {
-        self.terms[PENDING_AT] == 2
+        self.terms[PENDING_AT] == StoredSide::DATED
     }
 
     /// Appends the canonical bytes of an `Option<Kept>`.
@@ -110,6 +90,74 @@ impl<'a> Line<'a> {
             out.extend(self.terms.get(PENDING_AT..).unwrap_or(&[0]));
         }
         out
+    }
+}
+
+/// Lines that are on their way to their slots.
+pub(super) struct Lines {
+    hashed: Vec<[u8; LINE_BYTES]>,
+    /// Where the terms of each end.
+    ends: Vec<usize>,
+    terms: Vec<u8>,
+}
+
+impl Lines {
+    /// In `N` parts, each of which keeps their order.
+    pub(super) fn of<const N: usize>(
+        all: &[Keeping<'_>],
+        part_of: impl Fn(TradeKey) -> usize,
+    ) -> [Self; N] {
+        let room = all.len() / N * 5 / 4 + 4;
+        let mut parts: [Self; N] = std::array::from_fn(|_| Self {
+            hashed: Vec::with_capacity(room),
+            ends: Vec::with_capacity(room),
+            terms: Vec::with_capacity(room * LINE_BYTES),
+        });
+        let (mut digests, mut places) = (Digests::new("pending", all.len() / 2), Vec::new());
+        for (nth, kept) in all.iter().enumerate() {
+            if let Some(later) = all.get(nth + STRIDE).and_then(|later| later.pending) {
+                prefetch_unaligned(later.instruction);
+                prefetch_unaligned(later.reference);
+            }
+            let part = part_of(kept.trade);
+            if let Some(stored) = parts[part].push(kept) {
+                // What is hashed has neither the counterparty nor the tag. A dated one's terms tell it apart.
+                digests.add_bytes(&kept.trade.0.0, &stored[1..]);
+                places.push((part, parts[part].hashed.len() - 1));
+            }
+        }
+        for ((part, nth), digest) in places.into_iter().zip(digests.finish()) {
+            parts[part].hashed[nth][..MEMBER_AT].copy_from_slice(&digest.0);
+        }
+        parts
+    }
+
+    /// Returns the [`StoredSide`] of one that is pending, whose line still lacks its hash.
+    #[inline]
+    fn push(&mut self, &Keeping { trade, member, due, pending }: &Keeping<'_>) -> Option<&[u8]> {
+        let hashed = codec::push_with(&mut self.hashed, || [0; LINE_BYTES]);
+        hashed[..MEMBER_AT].copy_from_slice(&trade.0.0);
+        hashed[MEMBER_AT..TIME_AT].copy_from_slice(&member.0.to_le_bytes());
+        hashed[TIME_AT..HEIGHT_AT].copy_from_slice(&due.time.0.to_le_bytes());
+        hashed[HEIGHT_AT..INDEX_AT].copy_from_slice(&due.height.0.to_le_bytes());
+        hashed[INDEX_AT..QUEUE_AT].copy_from_slice(&due.index.to_le_bytes());
+        hashed[QUEUE_AT] = 1 + u8::from(pending.is_some());
+        let start = self.terms.len();
+        if let Some(side) = pending {
+            self.terms.extend_from_slice(&trade.0.0);
+            self.terms.extend_from_slice(&(side.instruction.counterparty.0 as u32).to_le_bytes());
+            self.terms = StoredSide::write(side, std::mem::take(&mut self.terms));
+        }
+        self.ends.push(self.terms.len());
+        self.terms.get(start + PENDING_AT..)
+    }
+
+    pub(super) fn iter(&self) -> impl Iterator<Item = Line<'_>> {
+        let mut start = 0;
+        self.hashed.iter().zip(&self.ends).map(move |(hashed, &end)| Line {
+            hashed,
+            terms: &self.terms[std::mem::replace(&mut start, end)..end],
+        })
     }
 }
 

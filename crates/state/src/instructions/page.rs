@@ -3,10 +3,10 @@
 //! Its lines are hashed where they lie. The terms of all its pending instructions share one array, so
 //! an instruction needs no allocation, and takes no more room than its texts do.
 
-use tallyrun_ledger::Kept;
-use tallyrun_protocol::codec;
+use tallyrun_ledger::{Keeping, Kept, StoredSide};
+use tallyrun_protocol::{api::PendingSide, codec};
 
-use super::line::{Line, Queue, queue_in};
+use super::line::{Line, Lines, PENDING_AT, Queue, queue_in};
 use crate::hashing::Leaf;
 use crate::memory::prefetch;
 use crate::page_tree::{LINE_BYTES, LINES};
@@ -37,8 +37,13 @@ impl Span {
     }
 
     #[inline]
+    fn start(self) -> usize {
+        self.0 as usize >> 10
+    }
+
+    #[inline]
     fn of(self, terms: &[u8]) -> &[u8] {
-        &terms[self.0 as usize >> 10..][..self.0 as usize % (1 << 10)]
+        &terms[self.start()..][..self.0 as usize % (1 << 10)]
     }
 }
 
@@ -52,12 +57,16 @@ impl Page {
     /// From the canonical bytes of its lines. Only a page that has a certified root should be used.
     pub(crate) fn from_bytes(bytes: &[u8]) -> Option<Self> {
         let (count, mut read) = codec::decode_start::<usize>(bytes).ok()?;
-        let (mut page, mut buffer) = (Self::default(), Vec::new());
+        let (mut numbers, mut all_kept) = (Vec::new(), Vec::new());
         for number in 0..LINES {
             let (kept, len) = codec::decode_start::<Option<Kept>>(&bytes[read..]).ok()?;
             read += len;
-            kept.inspect(|kept| page.set(number, Line::of(kept, &mut buffer)));
+            numbers.extend(kept.is_some().then_some(number));
+            all_kept.extend(kept);
         }
+        let [lines] = Lines::of(&Vec::from_iter(all_kept.iter().map(Keeping::from)), |_| 0);
+        let mut page = Self::default();
+        numbers.into_iter().zip(lines.iter()).for_each(|(number, line)| page.set(number, line));
         page.terms.shrink_to_fit();
         (count == LINES && read == bytes.len()).then_some(page)
     }
@@ -82,6 +91,12 @@ impl Page {
         let hashed = &self.hashed[number];
         let is_pending = queue_in(hashed) == Some(Queue::Pending);
         Line { hashed, terms: if is_pending { self.spans[number].of(&self.terms) } else { &[] } }
+    }
+
+    /// Only of a line that is pending. Its texts are read faster with the bytes that follow its terms.
+    #[inline]
+    pub(super) fn read_pending(&self, number: usize, side: &mut PendingSide) {
+        StoredSide::read(&self.terms[self.spans[number].start() + PENDING_AT..], side);
     }
 
     /// Brings into the cache what [`Page::line`] reads.
@@ -112,7 +127,7 @@ impl Page {
         }
         if !line.terms.is_empty() {
             self.spans[number] = Span::new(self.terms.len(), line.terms.len());
-            self.terms.extend(line.terms);
+            self.terms.extend_from_slice(line.terms);
             // Slots are filled from the lowest, so no more are likely to come. A copy has no room to spare.
             if number == LINES - 1 && freed == 0 {
                 self.terms = self.terms.clone();

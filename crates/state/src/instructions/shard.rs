@@ -7,20 +7,22 @@
 //!
 //! All indexes are flat, so that the memory which a change needs can be asked for ahead.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::LazyLock;
 
-use tallyrun_ledger::{Kept, Overdue, TradeKey};
-use tallyrun_protocol::api::Whose;
+use tallyrun_ledger::{KeptAs, Overdue, TradeKey};
+use tallyrun_protocol::api::{PendingSide, Whose};
+use tallyrun_protocol::codec::push_with;
 use tallyrun_protocol::{Digest, Height, PartyId, Timestamp};
+use triomphe::Arc;
 
 use super::STRIDE;
 use super::dues::{Dues, Found};
 use super::line::{Line, Queue};
-use super::lists::Lists;
+use super::lists::{Course, Lists};
 use super::page::Page;
 use crate::free_slots::FreeSlots;
 use crate::hashing;
-use crate::memory::prefetch;
+use crate::memory::prefetch_unaligned;
 use crate::page_tree::{LINES, PageTree, Slot, place_of, slot_at};
 use crate::slot_table::SlotTable;
 
@@ -38,7 +40,8 @@ pub(crate) struct Overwritten {
 #[derive(Default)]
 #[repr(align(128))]
 pub(super) struct Shard {
-    /// After a rehash, the last is not empty. A snapshot shares them.
+    /// After a rehash, the last is not empty. A snapshot shares them. The standard `Arc` would take a
+    /// locked instruction for each change, which waits for all the stores before it.
     pages: Vec<Arc<Page>>,
     trees: Vec<PageTree>,
     free: FreeSlots,
@@ -95,15 +98,21 @@ impl Shard {
         self.by_trade.prefetch(&trade.0);
     }
 
+    /// Returns nothing only if the trade has no side here.
     #[inline]
-    pub(super) fn prefetch_lines(&self, trade: TradeKey) {
-        let places = self.by_trade.slots(&trade.0).map(place_of);
-        places.for_each(|(page, line)| self.pages[page].prefetch(line));
+    pub(super) fn prefetch_likely_line(&self, trade: TradeKey) -> Option<Slot> {
+        let slot = self.by_trade.slots(&trade.0).next()?;
+        let (page, line) = place_of(slot);
+        self.pages[page].prefetch(line);
+        Some(slot)
     }
 
     #[inline]
-    pub(super) fn prefetch_terms(&self, trade: TradeKey) {
-        self.by_trade.slots(&trade.0).for_each(|slot| prefetch(self.line(slot).terms));
+    pub(super) fn prefetch_terms(&self, slot: Slot) {
+        let terms = self.line(slot).terms;
+        if !terms.is_empty() {
+            prefetch_unaligned(terms);
+        }
     }
 
     /// Brings into the cache what replacing the slot writes.
@@ -123,26 +132,40 @@ impl Shard {
         lines.filter(move |(_, line)| line.trade() == trade)
     }
 
+    /// The trade is `likely` to be in that slot.
     #[inline]
-    pub(super) fn find(&self, trade: TradeKey) -> Option<Line<'_>> {
-        self.search(trade).next().map(|(_, line)| line)
+    pub(super) fn find(
+        &self,
+        trade: TradeKey,
+        likely: Slot,
+        pending: &mut Vec<PendingSide>,
+    ) -> KeptAs {
+        let first = Some((likely, self.line(likely))).filter(|(_, line)| line.trade() == trade);
+        let Some((slot, line)) = first.or_else(|| self.search(trade).next()) else {
+            return KeptAs::Nothing;
+        };
+        if line.terms.is_empty() {
+            return KeptAs::Ended;
+        }
+        let (page, line) = place_of(slot);
+        self.pages[page].read_pending(line, push_with(pending, || PendingSide::BLANK));
+        KeptAs::Pending
     }
 
-    pub(super) fn keep(&mut self, all: &[&Kept]) {
-        let mut buffer = Vec::new();
+    pub(super) fn keep<'a>(&mut self, all: impl Iterator<Item = Line<'a>>) {
+        let all = Vec::from_iter(all);
+        let mut used = Vec::with_capacity(STRIDE);
         for stride in all.chunks(STRIDE) {
-            stride.iter().for_each(|&kept| prefetch(kept));
-            for kept in stride {
-                self.prefetch_entry(kept.trade);
-                kept.pending.as_deref().inspect(|&whole| prefetch(whole));
-            }
-            let used = stride.iter().flat_map(|kept| self.by_trade.slots(&kept.trade.0));
-            used.chain(self.free.iter().take(stride.len())).for_each(|at| self.prefetch_slot(at));
-            stride.iter().for_each(|kept| self.prefetch_terms(kept.trade));
-            for kept in stride {
-                let own = self.search(kept.trade).find(|(_, side)| side.member() == kept.member);
+            stride.iter().for_each(|new| self.prefetch_entry(new.trade()));
+            used.extend(stride.iter().filter_map(|new| self.by_trade.slots(&new.trade().0).next()));
+            used.dedup();
+            let free = self.free.iter().take(stride.len() - used.len());
+            used.iter().copied().chain(free).for_each(|slot| self.prefetch_slot(slot));
+            used.drain(..).for_each(|slot| self.prefetch_terms(slot));
+            for &new in stride {
+                let own = self.search(new.trade()).find(|(_, side)| side.member() == new.member());
                 let slot = own.map_or(self.free.lowest(), |(slot, _)| slot);
-                self.replace(slot, Line::of(kept, &mut buffer));
+                self.replace(slot, new, Course::Forward);
             }
         }
     }
@@ -158,14 +181,14 @@ impl Shard {
         let mut overdue = Overdue::default();
         for stride in found.slots.chunks(STRIDE) {
             stride.iter().for_each(|&(_, slot)| self.prefetch_slot(slot));
-            stride.iter().for_each(|&(_, slot)| prefetch(self.line(slot).terms));
+            stride.iter().for_each(|&(_, slot)| self.prefetch_terms(slot));
             stride.iter().for_each(|&(_, slot)| self.prefetch_entry(self.line(slot).trade()));
             for &(_, slot) in stride {
                 match self.line(slot).pending() {
                     Some(expired) => overdue.pending.push(expired),
                     None => overdue.ended.push(self.line(slot).member()),
                 }
-                self.replace(slot, Line::FREE);
+                self.replace(slot, Line::FREE, Course::Forward);
             }
         }
         overdue
@@ -181,7 +204,7 @@ impl Shard {
 
     /// A slot is filled or emptied, or else it keeps its trade.
     #[inline]
-    fn replace(&mut self, slot: Slot, new: Line<'_>) {
+    fn replace(&mut self, slot: Slot, new: Line<'_>, course: Course) {
         let (number, line) = place_of(slot);
         if number >= self.pages.len() {
             self.resize(number + 1);
@@ -200,7 +223,7 @@ impl Shard {
             }
         }
         match old.queue() {
-            Some(Queue::Pending) => self.lists.remove(slot, old, &self.pages),
+            Some(Queue::Pending) => self.lists.remove(slot, old, course, &self.pages),
             Some(Queue::Ended) => {}
             None => {
                 self.free.occupy(slot);
@@ -208,7 +231,7 @@ impl Shard {
             }
         }
         if new.queue() == Some(Queue::Pending) {
-            self.lists.add(slot, new);
+            self.lists.add(slot, new, course);
         }
     }
 
@@ -239,7 +262,7 @@ impl Shard {
     pub(super) fn undo(&mut self, Overwritten { slots, mut lines }: Overwritten) {
         for (slot, len) in slots.into_iter().rev() {
             let start = lines.len() - len as usize;
-            self.replace(slot, Line::from_joined(&lines[start..]));
+            self.replace(slot, Line::from_joined(&lines[start..]), Course::Undoing);
             lines.truncate(start);
         }
         self.overwritten = Overwritten::default();
@@ -257,8 +280,8 @@ impl Overwritten {
     fn push(&mut self, slot: Slot, line: Line<'_>) -> Line<'_> {
         let start = self.lines.len();
         if line.queue().is_some() {
-            self.lines.extend(line.hashed);
-            self.lines.extend(line.terms);
+            self.lines.extend_from_slice(line.hashed);
+            self.lines.extend_from_slice(line.terms);
         }
         self.slots.push((slot, (self.lines.len() - start) as u32));
         Line::from_joined(&self.lines[start..])

@@ -6,7 +6,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tallyrun_executor::Executor;
-use tallyrun_ledger::Due;
+use tallyrun_ledger::{Due, Kept};
 use tallyrun_protocol::{AccountId, AssetId, Instruction, Reference, Side};
 
 use super::*;
@@ -55,7 +55,7 @@ fn block(kept: &mut Instructions, model: &mut Model, height: u64, dice: &mut Cha
         changes.push(pending(Due { time: time(dice), height: Height(height), index }, dice));
     }
     model.extend(changes.iter().map(|side| ((side.due.height, side.due.index), side.clone())));
-    kept.keep(vec![changes], team);
+    kept.keep(vec![changes.iter().map(Keeping::from).collect()], team);
 
     let most = *[0, 1, 50, 700, 20_000].choose(dice).unwrap();
     let mut overdue = Vec::from_iter(model.values().filter(|side| side.due.time < now).cloned());
@@ -63,7 +63,7 @@ fn block(kept: &mut Instructions, model: &mut Model, height: u64, dice: &mut Cha
     overdue.truncate(most);
     assert_eq!(kept.take_overdue(now, most, team).count(), overdue.len());
     for side in overdue {
-        assert!(kept.find(&[side.trade]).eq([None]));
+        assert_eq!(kept.find(&[side.trade], &mut Vec::new()), [KeptAs::Nothing]);
         model.remove(&(side.due.height, side.due.index));
     }
     kept.rehash(team);

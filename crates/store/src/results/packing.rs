@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
-use tallyrun_executor::Team;
+use tallyrun_executor::{Team, prefetch_unaligned};
 use tallyrun_protocol::{
     AccountId, AssetId, End, Ending, Instruction, Notice, PartyId, Reference, Side, Timestamp,
     TradeId, codec,
@@ -16,40 +16,49 @@ use tallyrun_protocol::{
 
 /// The fewest notices that are worth handing to a thread.
 const LEAST_PIECE: usize = 8;
+/// Of a packed ending, with some to spare.
+const USUAL_BYTES: usize = 48;
 
 /// A notice is stored as its number of endings, itself without them, and then one of these for each.
 #[derive(Serialize, Deserialize)]
-enum Packed {
-    Whole(Ending),
-    Delivered(Own, Terms),
-    Received(Own),
+enum Packed<E = Ending, R = Reference, T = TradeId> {
+    Whole(E),
+    Delivered(Own<R>, Terms<T>),
+    Received(Own<R>),
 }
+
+/// The same bytes, written from texts that stay where they are.
+type Packing<'a> = Packed<&'a Ending, &'a Reference, &'a TradeId>;
 
 /// What one side of a settled trade does not share with the other.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-struct Own {
+struct Own<R = Reference> {
     /// Of the transaction that settled it, by which the two sides find each other.
     index: u32,
     /// From the block's time, modulo 2^64.
     validity_ms: u64,
     hold: bool,
-    reference: Reference,
+    reference: R,
 }
 
 /// What the sides share, but for who the deliverer is.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-struct Terms {
+struct Terms<T = TradeId> {
     receiver: PartyId,
     from: AccountId,
     to: AccountId,
     asset: AssetId,
     quantity: u64,
     cash: u64,
-    trade: TradeId,
+    trade: T,
 }
 
-/// A settled ending's parts, and who delivered.
-fn split(ending: &Ending, time: Timestamp) -> Option<(Own, (PartyId, Terms))> {
+/// Who delivered, and on which terms.
+type Shared<'a> = (PartyId, Terms<&'a TradeId>);
+
+/// The parts of a settled ending.
+#[inline(always)]
+fn split(ending: &Ending, time: Timestamp) -> Option<(Own<&Reference>, Shared<'_>)> {
     let End::Settled { index, other_account } = ending.end else { return None };
     let Instruction {
         member,
@@ -59,7 +68,7 @@ fn split(ending: &Ending, time: Timestamp) -> Option<(Own, (PartyId, Terms))> {
         asset,
         quantity,
         cash,
-        trade,
+        ref trade,
         valid_until,
         hold,
     } = ending.instruction;
@@ -67,7 +76,7 @@ fn split(ending: &Ending, time: Timestamp) -> Option<(Own, (PartyId, Terms))> {
     let ((deliverer, from), (receiver, to)) =
         own_first(side, (member, account), (counterparty, other_account));
     let terms = Terms { receiver, from, to, asset, quantity, cash, trade };
-    Some((Own { index, validity_ms, hold, reference: ending.reference }, (deliverer, terms)))
+    Some((Own { index, validity_ms, hold, reference: &ending.reference }, (deliverer, terms)))
 }
 
 fn join(side: Side, own: Own, (deliverer, terms): (PartyId, Terms), time: Timestamp) -> Ending {
@@ -102,12 +111,17 @@ pub(super) fn pack(notices: &[Notice], time: Timestamp, team: Team<'_>) -> Vec<V
     let deliveries = Deliveries::new(notices, time);
     team.map(pieces.clone(), |piece| piece.for_each(|notice| deliveries.note(notice)));
     team.map(pieces, |piece| {
-        notices[piece].iter().fold(Vec::new(), |mut bytes, notice| {
-            let bare = Notice { endings: Vec::new(), events: notice.events.clone(), ..*notice };
-            bytes = codec::encode_into(bytes, &(notice.endings.len(), bare));
-            let packed = notice.endings.iter().map(|ending| deliveries.pack(ending));
-            packed.fold(bytes, |bytes, packed| codec::encode_into(bytes, &packed))
-        })
+        let endings: usize = notices[piece.clone()].iter().map(Notice::items).sum();
+        notices[piece].iter().fold(
+            Vec::with_capacity(USUAL_BYTES * endings),
+            |mut bytes, notice| {
+                let bare = Notice { endings: Vec::new(), events: notice.events.clone(), ..*notice };
+                bytes = codec::encode_into(bytes, &(notice.endings.len(), bare));
+                notice.endings.iter().for_each(|ending| deliveries.prefetch(ending));
+                let packed = notice.endings.iter().map(|ending| deliveries.pack(ending));
+                packed.fold(bytes, |bytes, packed| codec::encode_into(bytes, &packed))
+            },
+        )
     })
 }
 
@@ -147,7 +161,15 @@ impl<'a> Deliveries<'a> {
         self.notices.get(place / Notice::MAX_ENDINGS)?.endings.get(place % Notice::MAX_ENDINGS)
     }
 
-    fn pack(&self, ending: &Ending) -> Packed {
+    /// A receiver's ending is compared with one that lies anywhere in the block.
+    fn prefetch(&self, ending: &Ending) {
+        if let (Side::Receive, End::Settled { index, .. }) = (ending.instruction.side, ending.end) {
+            self.get(index).inspect(|&delivery| prefetch_unaligned(delivery));
+        }
+    }
+
+    #[inline]
+    fn pack(&self, ending: &'a Ending) -> Packing<'a> {
         let packed = split(ending, self.time).and_then(|(own, shared)| {
             let delivery = self.get(own.index)?;
             if ending.instruction.side == Side::Deliver {
@@ -156,7 +178,7 @@ impl<'a> Deliveries<'a> {
             let (other, its_shared) = split(delivery, self.time)?;
             (other.index == own.index && its_shared == shared).then_some(Packed::Received(own))
         });
-        packed.unwrap_or(Packed::Whole(*ending))
+        packed.unwrap_or(Packed::Whole(ending))
     }
 }
 

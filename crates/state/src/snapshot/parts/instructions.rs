@@ -1,11 +1,10 @@
 //! The instructions that the ledger keeps, with a chunk for each page.
 
-use std::sync::Arc;
-
 use serde::{Deserialize, Serialize};
 use tallyrun_executor::Team;
 use tallyrun_ledger::Kept;
 use tallyrun_protocol::Digest;
+use triomphe::Arc;
 
 use super::{Chunks, Patches, page_patch, paged};
 use crate::State;
