@@ -9,7 +9,7 @@ and [their copies made it slower](client-overload.md).
 **The answer.** The client gives each envelope at once to one validator that is to order it, the *lead*, and to up to
 three near *standbys*. A standby only holds the envelope, and admits it to its own lane if the chain goes on without it.
 The judgement thus moves from the client, which sees only results, to validators, which see every proposal. This arrived
-in f7268ed, and [the architecture](../docs/internals/architecture.md#standbys) has the rule.
+in f7268ed, and [the architecture](../crates/admission/README.md#standbys) has the rule.
 
 **Since then,** standbys are [drawn from all validators](client-window.md#standbys-that-cannot-all-be-liars), and no longer from the near ones.
 
