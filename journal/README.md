@@ -5,16 +5,24 @@ gives the problem, the options with their numbers, what failed, and our wrong gu
 code moves on. It says at its top if what it describes is gone, and what took its place. The code of the options that
 lost is under [`experiments/`](../experiments).
 
-The *first version* ended at commit 14c52b3. It was safe, but lost packets and liars who had read its code could stall
-it, so many of its mechanisms have been replaced.
+## Ten to begin with
 
-The commits between 732dbe8 and 150b927 were folded into the latter. A figure that names a commit which this repository
-does not have was measured on one of those.
+Read in this order, they lead from the design to what went wrong with it.
 
-[The bugs](bugs/README.md) have a folder and an index of their own.
+| | Page | What it teaches |
+|---|---|---|
+| 1 | [The ordering core](ordering-core.md) | Count message delays before writing code. A model gave textbook HotStuff 3.2 s, where the limit is 2. |
+| 2 | [Executing ahead](executing-ahead.md) | One round of signatures can both commit a block and certify its result. |
+| 3 | [The executor](executor.md) | With one hot account, textbook Block-STM is slower than a serial loop. A debit that reads nothing mends that. |
+| 4 | [The links](links.md) | With one packet in a thousand lost and a third of the validators dead, TCP made members wait 12.5 s. |
+| 5 | [Liveness](liveness.md) | **A failure.** We added one heuristic for each scripted liar, and liars who had read the code used two of them to halt the network for ten minutes. |
+| 6 | [The simulator](simulator.md) | A test that waits for a fork finds little. One that audits every honest signature finds the broken rule at once. |
+| 7 | [A second chain](bugs/c1-second-chain.md) | **A failure.** A proven protocol forked although nobody lied, because an old disk counted its quorum in an old epoch. |
+| 8 | [Running once](once.md) | A client's journal cannot keep a payment from being made twice, since journals are lost and copied. The ledger has to count. |
+| 9 | [Checks that can fail](checks-that-can-fail.md) | **A failure.** CI's small runs passed with nothing certified. |
+| 10 | [The baseline](baseline.md) | **A failure.** A hundred commits, several of them for speed, had made the full load slower, and nobody had compared. |
 
-**Ten to begin with:** [the ordering core](ordering-core.md), [executing ahead](executing-ahead.md), [liveness](liveness.md), [disks in doubt](disks-in-doubt.md),
-[retired keys](retired-keys.md), [standbys](standbys.md), [the executor](executor.md), [the state](state.md), [the links](links.md) and [the simulator](simulator.md).
+All other decisions follow, by subject. [The bugs](bugs/README.md) have an index of their own, and [the last sections](#how-to-read-a-page) explain the notation.
 
 ## Ordering
 
@@ -168,6 +176,12 @@ does not have was measured on one of those.
 | [Slack without IFMA](cpu-slack.md) | The signatures of two blocks were checked together. | [Executing ahead](executing-ahead.md) |
 
 ## How to read a page
+
+The *first version* ended at commit 14c52b3. It was safe, but lost packets and liars who had read its code could stall
+it, so many of its mechanisms have been replaced.
+
+The commits between 732dbe8 and 150b927 were folded into the latter. A figure that names a commit which this repository
+does not have was measured on one of those.
 
 [The glossary](../docs/start/glossary.md) defines the terms. Several figures in one cell, separated by semicolons or slashes,
 are separate runs of the same thing. Bold marks the row that was chosen, or a figure that missed its aim. A name such as

@@ -92,3 +92,7 @@ three blocks' worth was waiting in all lanes together. That left 2 slow seeds, b
 That sum included liars' junk, with which seven of them could have capped every honest lane for good. It
 now leaves out the f fullest lanes, and the bound is two blocks' worth. [How it is tested](../docs/internals/how-it-is-tested.md) has
 the count of seeds since.
+
+## Getting ahead of an envelope
+
+Every validator reads an envelope before it is ordered. In a trial of the first version, one validator got a transaction of its own ahead of 10 to 23% of the batches that it answered, and f together got ahead of half. That is why the promises rule out an order book.
