@@ -5,7 +5,7 @@
 use libfuzzer_sys::fuzz_target;
 use tallyrun_consensus::Message;
 use tallyrun_fuzz::{Edit, edited};
-use tallyrun_node::PeerMessage;
+use tallyrun_node::{Dialect, PeerMessage};
 use tallyrun_protocol::{Batch, BatchBody, Epoch, Signature, Tip, ValidatorId};
 
 fn receive(frame: &[u8]) -> Option<PeerMessage> {
@@ -23,8 +23,8 @@ fuzz_target!(|input: ([u8; 256], u8, u8, Vec<Edit>)| {
         surcharge: 0,
         signature: Signature([0; 64]),
     });
+    let frame = PeerMessage::packed(Epoch(0), &batch, Dialect::Release0_4).frame();
     let message = PeerMessage::Consensus(Epoch(0), Message::Batch(batch));
-    let frame = message.clone().packed_for(99).frame();
     assert_eq!(receive(&frame).unwrap().frame(), message.frame());
     if let Some(damaged) = receive(&edited(frame.into(), &edits)) {
         assert!(damaged.frame().len() <= Message::MAX_LOAD_BYTES);

@@ -38,6 +38,7 @@ pub(crate) struct Metrics {
     refusals: Family<Label<String>, Counter>,
     pub no_room: ByReason,
     pub undone_blocks: ByReason,
+    frame_bytes: Family<Label<&'static str>, Counter>,
     holds: Family<Label<&'static str>, Counter>,
 }
 
@@ -105,6 +106,10 @@ impl Metrics {
         }
     }
 
+    pub(crate) fn received(&self, kind: &'static str, bytes: usize) {
+        self.frame_bytes.get_or_create(&[("kind", kind)]).inc_by(bytes as u64);
+    }
+
     pub(crate) fn disk_wait_s(&self) -> u64 {
         self.disk_asked.lock().map_or(0, |asked| asked.elapsed().as_secs())
     }
@@ -132,6 +137,8 @@ impl Metrics {
         );
         page.register("filled_heights", "Heights filled in from peers", filled_heights);
         page.register("failed_fills", "Requests for history that brought none", failed_requests.0);
+        let help = "Bytes of the frames that peers have sent, by their kind";
+        page.register("received_frame_bytes", help, self.frame_bytes.clone());
         let help = "Blocks that were executed ahead of their commit, and taken back";
         page.register("undone_blocks", help, self.undone_blocks.0.clone());
         page.register(

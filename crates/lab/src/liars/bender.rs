@@ -11,12 +11,12 @@ use serde::{Serialize, de::DeserializeOwned};
 use tallyrun_consensus::{BatchRange, Message};
 use tallyrun_net::Sender;
 use tallyrun_node::{
-    Hooks, Outgoing, PeerMessage,
+    Dialect, Hooks, Outgoing, PeerMessage,
     backfill_message::{self as backfill, Part, Wanted},
     snapshot_message::{self as snapshots, PieceId},
 };
 use tallyrun_protocol::{
-    BatchBody, Block, Checkpoint, CheckpointProof, Height, Qc, Urgency, ValidatorId, codec,
+    Batch, BatchBody, Block, Checkpoint, CheckpointProof, Height, Qc, Urgency, ValidatorId, codec,
 };
 
 use self::bending::Bending;
@@ -64,6 +64,16 @@ impl Bender {
             _ => {}
         }
     }
+
+    /// Only real links carry a batch in columns.
+    fn bend_columns(&self, batch: &Batch) {
+        if let Some(links) = self.links.get()
+            && let packed = PeerMessage::packed(batch.epoch, batch, Dialect::Release0_5)
+            && let Some(bent) = self.bending.lock().bend(&packed)
+        {
+            links.broadcast(bent.frame(), Urgency::Prompt);
+        }
+    }
 }
 
 impl Lie for Bender {
@@ -75,6 +85,11 @@ impl Lie for Bender {
         if rogue.now.ms >= self.next_question_ms {
             self.next_question_ms = rogue.now.ms + QUESTION_PERIOD_MS;
             self.ask(rogue);
+        }
+        if let Message::Batch(batch) = &honest.message
+            && batch.tip().sequence.is_multiple_of(MESSAGES_FOR_A_LIE.into())
+        {
+            self.bend_columns(batch);
         }
         let is_proposal = matches!(honest.message, Message::Proposal(_));
         let period = if is_proposal { PROPOSALS_FOR_A_LIE } else { MESSAGES_FOR_A_LIE };

@@ -6,7 +6,7 @@ use serde::Serialize;
 
 use super::{
     findings::Findings,
-    watch::{HOLDS, LINKS, STAGE_COUNT, STAGE_SUM, SYNC_COUNT, SYNC_SUM, THREAD_CPU},
+    watch::{FRAME_BYTES, HOLDS, LINKS, STAGE_COUNT, STAGE_SUM, SYNC_COUNT, SYNC_SUM, THREAD_CPU},
 };
 
 /// In their order, after the members' gathering.
@@ -29,8 +29,17 @@ pub(crate) fn stages_ms(findings: &Findings) -> Vec<Slice> {
 
 /// The cores that an average validator spends on each use, the largest first.
 pub(crate) fn cores_by_use(findings: &Findings, seconds: u64) -> Vec<Slice> {
+    rates(findings, THREAD_CPU, seconds)
+}
+
+/// The bytes that an average validator receives in a second in each kind of frame, the largest first.
+pub(crate) fn frame_bytes_per_second(findings: &Findings, seconds: u64) -> Vec<Slice> {
+    rates(findings, FRAME_BYTES, seconds)
+}
+
+fn rates(findings: &Findings, metric: &str, seconds: u64) -> Vec<Slice> {
     let validator_seconds = findings.loads.len() as f64 * seconds as f64;
-    let uses = by_label(findings, THREAD_CPU).into_iter().filter(|(_, used)| *used > 0.0);
+    let uses = by_label(findings, metric).into_iter().filter(|(_, used)| *used > 0.0);
     let slice =
         |(name, used): (&str, f64)| Slice { name: name.into(), value: used / validator_seconds };
     let mut slices = Vec::from_iter(uses.map(slice));

@@ -76,6 +76,7 @@ pub(crate) struct Report {
     pub cores_by_use: Vec<Slice>,
     pub holds: Vec<Slice>,
     pub links_per_second: Vec<Slice>,
+    pub frame_bytes_per_second: Vec<Slice>,
     /// Empty on one machine without the emulator.
     pub lines_mbit: Vec<Slice>,
     /// Empty unless the scenario stands for a larger one.
@@ -241,6 +242,7 @@ impl Report {
             cores_by_use: breakdown::cores_by_use(findings, seconds),
             holds: breakdown::holds(findings),
             links_per_second: breakdown::links_per_second(findings, seconds),
+            frame_bytes_per_second: breakdown::frame_bytes_per_second(findings, seconds),
             lines_mbit: traffic::lines_mbit(&findings.lines, seconds),
             full_size_mbit: traffic::full_size_mbit(&findings.lines, scenario),
             liars: plan.liars.clone(),
@@ -321,6 +323,7 @@ impl fmt::Display for Report {
         writeln!(f, "cores of a validator: {}", slices(&self.cores_by_use))?;
         writeln!(f, "holds: {}", slices(&self.holds))?;
         writeln!(f, "a validator's links, each second: {}", slices(&self.links_per_second))?;
+        writeln!(f, "bytes that it receives: {}", slices(&self.frame_bytes_per_second))?;
         for (name, mbit) in [("", &self.lines_mbit), (" at full size", &self.full_size_mbit)] {
             if !mbit.is_empty() {
                 writeln!(f, "Mbit/s{name}: {}", slices(mbit))?;

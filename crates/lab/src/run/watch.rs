@@ -19,6 +19,7 @@ pub(crate) const STAGE_COUNT: &str = "tallyrun_stage_seconds_count";
 pub(crate) const SYNC_SUM: &str = "tallyrun_sync_seconds_sum";
 pub(crate) const SYNC_COUNT: &str = "tallyrun_sync_seconds_count";
 pub(crate) const HOLDS: &str = "tallyrun_holds_total";
+pub(crate) const FRAME_BYTES: &str = "tallyrun_received_frame_bytes_total";
 pub(crate) const THREAD_CPU: &str = "tallyrun_thread_cpu_seconds_total";
 /// The links' counters, each with its name in the report.
 pub(crate) const LINKS: [(&str, &str); 7] = [
@@ -184,7 +185,8 @@ impl Watch {
 
 /// Whether a line of a validator's metrics is one of those that the report uses.
 fn is_wanted(line: &str) -> bool {
-    let names = [STAGE_SUM, STAGE_COUNT, SYNC_SUM, SYNC_COUNT, THREAD_CPU, HOLDS].into_iter();
+    let names =
+        [STAGE_SUM, STAGE_COUNT, SYNC_SUM, SYNC_COUNT, THREAD_CPU, HOLDS, FRAME_BYTES].into_iter();
     names.chain(LINKS.map(|(_, name)| name)).any(|name| line.starts_with(name))
 }
 

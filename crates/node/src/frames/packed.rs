@@ -1,8 +1,5 @@
-//! A large batch, compressed for its way to many peers.
-//!
-//! Each validator receives every transaction and sends as much, so bandwidth is what a large network runs out of
-//! first. Instructions repeat their dates and spell their ids, and shrink to three fifths. Only the frame
-//! is packed: what is hashed, signed and stored is the batch itself. journal/packed-batches.md has the figures.
+//! A large batch, compressed with Zstandard. It serves for peers that know no [columns](super::columns), and for
+//! batches that those do not fit. journal/packed-batches.md has the figures.
 
 use std::cell::RefCell;
 
@@ -13,8 +10,6 @@ use zstd_safe::{CCtx, CParameter, DCtx, ResetDirective};
 
 /// A shorter frame would save a packet at most.
 const SHORTEST_BYTES: usize = 4 << 10;
-/// With fewer peers, compressing takes longer than sending the packets that it saves.
-const FEWEST_PEERS: usize = 12;
 /// Each so many bytes become one Zstandard frame of one block. Every block may bring tables of its own, so
 /// a liar's thousands of tiny ones would take far longer to decode than any honest frame.
 const PIECE_BYTES: usize = 64 << 10;
@@ -32,9 +27,9 @@ pub struct Packed(Bytes);
 
 impl Packed {
     /// Absent unless it is worth the time, and saves a quarter.
-    pub fn of(frame: &[u8], peers: usize) -> Option<Self> {
+    pub fn of(frame: &[u8]) -> Option<Self> {
         let sizes = SHORTEST_BYTES..=MOST_PIECES * PIECE_BYTES;
-        if peers < FEWEST_PEERS || !sizes.contains(&frame.len()) {
+        if !sizes.contains(&frame.len()) {
             return None;
         }
         COMPRESSOR.with_borrow_mut(|compressor| {
@@ -109,7 +104,7 @@ mod tests {
     #[test]
     fn a_frame_of_any_length_comes_back_whole() {
         for bytes in [SHORTEST_BYTES, PIECE_BYTES, PIECE_BYTES + 1, MOST_PIECES * PIECE_BYTES] {
-            let packed = Packed::of(&ids(bytes), 99).unwrap();
+            let packed = Packed::of(&ids(bytes)).unwrap();
             assert!(packed.0.len() <= bytes * 3 / 4);
             assert_eq!(packed.unpack(), Some(ids(bytes)));
         }
@@ -117,18 +112,15 @@ mod tests {
 
     #[test]
     fn what_would_gain_little_is_left_as_it_is() {
-        assert!(Packed::of(&ids(SHORTEST_BYTES - 1), 99).is_none());
-        assert!(Packed::of(&ids(PIECE_BYTES), 3).is_none());
-        assert!(
-            Packed::of(&Vec::from_iter((0..PIECE_BYTES).map(|_| rand::random())), 99).is_none()
-        );
+        assert!(Packed::of(&ids(SHORTEST_BYTES - 1)).is_none());
+        assert!(Packed::of(&Vec::from_iter((0..PIECE_BYTES).map(|_| rand::random()))).is_none());
     }
 
     #[test]
     fn a_frame_that_does_not_shrink_keeps_no_later_one_from_being_packed() {
         let noise = Vec::from_iter((0..PIECE_BYTES).map(|_| rand::random()));
-        assert!(Packed::of(&noise, 99).is_none());
-        assert_eq!(Packed::of(&ids(PIECE_BYTES), 99).unwrap().unpack(), Some(ids(PIECE_BYTES)));
+        assert!(Packed::of(&noise).is_none());
+        assert_eq!(Packed::of(&ids(PIECE_BYTES)).unwrap().unpack(), Some(ids(PIECE_BYTES)));
     }
 
     #[test]
@@ -142,7 +134,7 @@ mod tests {
 
     #[test]
     fn one_that_is_cut_short_or_goes_on_is_refused() {
-        let packed = Packed::of(&ids(SHORTEST_BYTES), 99).unwrap().0;
+        let packed = Packed::of(&ids(SHORTEST_BYTES)).unwrap().0;
         assert!((0..packed.len()).all(|end| unpacked_length(packed[..end].into()).is_none()));
         assert_eq!(unpacked_length([&packed[..], &[0]].concat()), None);
     }

@@ -5,19 +5,25 @@ use serde::{Deserialize, Serialize};
 use strum::EnumDiscriminants;
 use tallyrun_consensus::{Message, MessageKind};
 use tallyrun_protocol::{
-    Epoch, Release,
+    Batch, Epoch, Release,
     codec::{self, DecodeError},
 };
 
 use super::{
     backfill,
+    columns::Columns,
     dialect::Dialect,
     packed::Packed,
     snapshots::{Reply, Request},
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize, EnumDiscriminants)]
-#[strum_discriminants(name(Kind), derive(Deserialize), vis(pub(self)))]
+#[strum_discriminants(
+    name(Kind),
+    derive(Deserialize, strum::IntoStaticStr),
+    strum(serialize_all = "snake_case"),
+    vis(pub(self))
+)]
 #[expect(clippy::large_enum_variant, reason = "nearly every frame is of the large kind")]
 pub enum PeerMessage {
     /// With the epoch that its sender is in.
@@ -29,7 +35,9 @@ pub enum PeerMessage {
     Release(Release),
     /// The frame of a [`Message::Batch`].
     Packed(Packed),
-    /// In place of [`Message::Batch`], in the made-up protocol version. A new kind goes above this one.
+    /// In place of [`Message::Batch`].
+    Columns(Epoch, Box<Columns>),
+    /// The same, in the made-up protocol version. A new kind goes above this one.
     #[cfg(feature = "next-protocol")]
     CompactBatch(Epoch, Box<crate::frames::compact_batch::CompactBatch>),
 }
@@ -73,6 +81,7 @@ impl PeerMessage {
             | Self::BackfillReply(_)
             | Self::Release(_)
             | Self::Packed(_) => Dialect::Release0_4,
+            Self::Columns(..) => Dialect::Release0_5,
             #[cfg(feature = "next-protocol")]
             Self::CompactBatch(..) => Dialect::Release0_5,
         }
@@ -92,7 +101,9 @@ impl PeerMessage {
                 }
                 Err(_) => false,
             },
-            Ok((Kind::SnapshotReply | Kind::BackfillReply | Kind::Packed, _)) => true,
+            Ok((Kind::SnapshotReply | Kind::BackfillReply | Kind::Packed | Kind::Columns, _)) => {
+                true
+            }
             #[cfg(feature = "next-protocol")]
             Ok((Kind::CompactBatch, _)) => true,
             Ok((Kind::SnapshotRequest | Kind::BackfillRequest | Kind::Release, _)) | Err(_) => {
@@ -135,15 +146,33 @@ impl PeerMessage {
         codec::encode(self).into()
     }
 
-    /// A batch is packed if that pays with so many peers.
-    pub fn packed_for(self, peers: usize) -> Self {
-        let is_batch = matches!(self, Self::Consensus(_, Message::Batch(_)));
-        is_batch.then(|| Packed::of(&self.frame(), peers)).flatten().map_or(self, Self::Packed)
+    /// The name of its kind, for the metrics.
+    pub(crate) fn kind(&self) -> &'static str {
+        match self {
+            Self::Consensus(_, message) => MessageKind::from(message).into(),
+            other => Kind::from(other).into(),
+        }
+    }
+
+    /// The shortest form of a batch that the dialect has.
+    pub fn packed(epoch: Epoch, batch: &Batch, dialect: Dialect) -> Self {
+        let plain = Self::Consensus(epoch, Message::Batch(batch.clone()));
+        let columns = (dialect >= Dialect::Release0_5).then(|| Columns::of(batch)).flatten();
+        let columns = columns.map(|columns| Self::Columns(epoch, columns.into()));
+        let packed = Packed::of(&plain.frame()).map(Self::Packed);
+        let forms = [plain].into_iter().chain(packed).chain(columns);
+        forms.min_by_key(codec::encoded_len).expect("there is the plain one")
     }
 
     /// The batch that it holds if it is packed, and else itself.
     pub fn unpacked(self) -> Option<Self> {
-        let Self::Packed(packed) = self else { return Some(self) };
+        let packed = match self {
+            Self::Packed(packed) => packed,
+            Self::Columns(epoch, columns) => {
+                return Some(Self::Consensus(epoch, Message::Batch(columns.join()?)));
+            }
+            other => return Some(other),
+        };
         let frame = packed.unpack()?;
         let kind = postcard::from_bytes::<(Kind, Epoch, MessageKind)>(&frame);
         let is_batch = matches!(kind, Ok((Kind::Consensus, _, MessageKind::Batch)));
@@ -154,8 +183,8 @@ impl PeerMessage {
 #[cfg(test)]
 mod tests {
     use tallyrun_protocol::{
-        Batch, BatchBody, Block, BlockBody, Committee, Height, Signature, Timestamp, Tip,
-        ValidatorId, development, validity::genesis_block,
+        BatchBody, Block, BlockBody, Committee, Height, Signature, Timestamp, Tip, ValidatorId,
+        development, validity::genesis_block,
     };
 
     use super::*;
@@ -181,12 +210,11 @@ mod tests {
         let page = batches(&[60_000; 2]);
         let PeerMessage::Consensus(epoch, Message::Batches(both)) = &page else { unreachable!() };
         let batch = PeerMessage::Consensus(*epoch, Message::Batch(both[0].clone()));
-        let frame = batch.clone().packed_for(99).frame();
+        let frame = PeerMessage::packed(*epoch, &both[0], Dialect::Release0_4).frame();
         assert!(frame.len() < 1_000);
         assert_eq!(PeerMessage::parse(&frame).unwrap().unpacked().unwrap().frame(), batch.frame());
 
-        assert_eq!(page.clone().packed_for(99).frame(), page.frame());
-        assert!(PeerMessage::Packed(Packed::of(&page.frame(), 99).unwrap()).unpacked().is_none());
+        assert!(PeerMessage::Packed(Packed::of(&page.frame()).unwrap()).unpacked().is_none());
     }
 
     #[test]

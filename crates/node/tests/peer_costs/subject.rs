@@ -72,7 +72,7 @@ pub(crate) fn limit(message: &PeerMessage) -> Limit {
         PeerMessage::BackfillReply(_) => (21, 0, false),
         PeerMessage::Release(_) => (22, 0, false),
         // Each is decoded as a batch is, and becomes one.
-        PeerMessage::Packed(_) => (5, 0, false),
+        PeerMessage::Packed(_) | PeerMessage::Columns(..) => (5, 0, false),
         #[cfg(feature = "next-protocol")]
         PeerMessage::CompactBatch(..) => (5, 0, false),
     };

@@ -1,0 +1,118 @@
+//! The receiver's side: from columns to envelopes. Nothing in them is trusted.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+
+use super::{
+    DIGITS, LONGEST_RUN, MOST_BYTES, MOST_NUMBERS,
+    bits::Reader,
+    layout::{self, COLUMNS, Column, LONGEST_TEXT, Mover, Text},
+    numbers,
+};
+
+pub(super) struct Join<'a> {
+    bits: Reader<'a>,
+    opaque: &'a [u8],
+    /// Of all the columns that have been needed so far.
+    numbers: Vec<u64>,
+    /// For each column, where its unused numbers are among those. It ends at zero until it is needed.
+    unused: [Range<usize>; COLUMNS],
+    last_count: usize,
+    /// The envelope at hand.
+    bytes: Vec<u8>,
+    /// For that envelope and the later ones.
+    room: usize,
+}
+
+impl<'a> Join<'a> {
+    pub(super) fn all(count: u16, bits: &'a [u8], opaque: &'a [u8]) -> Option<Vec<Bytes>> {
+        let mut join = Self {
+            bits: Reader::new(bits),
+            opaque,
+            numbers: Vec::with_capacity(MOST_NUMBERS.min(2 * bits.len())),
+            unused: [const { 0..0 }; COLUMNS],
+            last_count: 0,
+            bytes: Vec::new(),
+            room: MOST_BYTES,
+        };
+        let mut envelopes = Vec::new();
+        for _ in 0..count {
+            join.bytes.clear();
+            layout::envelope(&mut join)?;
+            join.room = join.room.checked_sub(join.bytes.len())?;
+            envelopes.push(Bytes::copy_from_slice(&join.bytes));
+        }
+        let is_used_up = join.unused.iter().all(Range::is_empty) && join.opaque.is_empty();
+        (is_used_up && join.bits.is_at_end()).then_some(envelopes)
+    }
+
+    #[inline(always)]
+    fn take(&mut self, column: Column) -> Option<u64> {
+        match self.unused[column].next() {
+            Some(place) => Some(self.numbers[place]),
+            None => self.take_first(column),
+        }
+    }
+
+    #[cold]
+    fn take_first(&mut self, column: Column) -> Option<u64> {
+        if self.bits.take(1) == 0 {
+            self.last_count = usize::try_from(self.bits.take_sized()?).ok()?;
+        }
+        let start = self.numbers.len();
+        if self.unused[column].end > 0 || !(1..=MOST_NUMBERS - start).contains(&self.last_count) {
+            return None;
+        }
+        self.numbers.resize(start + self.last_count, 0);
+        numbers::read(&mut self.bits, &mut self.numbers[start..])?;
+        self.unused[column] = start + 1..self.numbers.len();
+        Some(self.numbers[start])
+    }
+}
+
+impl Mover for Join<'_> {
+    #[inline(always)]
+    fn number(&mut self, column: Column) -> Option<u64> {
+        let number = self.take(column)?;
+        let mut rest = number;
+        while rest >= 0x80 {
+            self.bytes.push(rest as u8 | 0x80);
+            rest >>= 7;
+        }
+        self.bytes.push(rest as u8);
+        Some(number)
+    }
+
+    fn word(&mut self, column: Column) -> Option<()> {
+        self.take(column).map(|word| self.bytes.extend(word.to_le_bytes()))
+    }
+
+    fn text(&mut self, columns: Text) -> Option<()> {
+        let (start, mut runs) = (self.bytes.len() + 1, 0);
+        self.bytes.push(0);
+        for place in 0..usize::try_from(self.take(columns.count())?).ok()? {
+            let symbol = self.take(columns.symbol(place)?)?;
+            let Some(digits) = symbol.checked_sub(DIGITS) else {
+                self.bytes.push(symbol as u8);
+                continue;
+            };
+            let (mut number, end) = (self.take(columns.run(runs))?, self.bytes.len());
+            runs += 1;
+            self.bytes.resize(end + LONGEST_RUN.min(digits as usize), b'0');
+            for digit in self.bytes[end..].iter_mut().rev() {
+                *digit += (number % 10) as u8;
+                number /= 10;
+            }
+        }
+        let length = self.bytes.len() - start;
+        self.bytes[start - 1] = length as u8;
+        // Every entry has a text, so this also stops an envelope that is too long.
+        (length <= LONGEST_TEXT && start <= self.room).then_some(())
+    }
+
+    fn opaque(&mut self, length: u64) -> Option<()> {
+        self.bytes.extend(self.opaque.split_off(..usize::try_from(length).ok()?)?);
+        Some(())
+    }
+}

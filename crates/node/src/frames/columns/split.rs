@@ -1,0 +1,104 @@
+//! The sender's side: from envelopes to columns.
+
+use bytes::Bytes;
+
+use super::{
+    DIGITS, LONGEST_RUN, MOST_NUMBERS,
+    bits::Writer,
+    layout::{self, COLUMNS, Column, Mover, Text},
+    numbers,
+};
+
+pub(super) struct Split<'a> {
+    /// What is left of the envelope at hand.
+    rest: &'a [u8],
+    /// Fewer digits in a row count as characters.
+    shortest_run: usize,
+    columns: Vec<Vec<u64>>,
+    /// The columns that are in use, in the order in which the receiver will first need them.
+    used: Vec<Column>,
+    opaque: Vec<u8>,
+}
+
+impl<'a> Split<'a> {
+    /// The columns' bits and the opaque bytes, unless the layout does not fit some envelope.
+    pub(super) fn all(envelopes: &'a [Bytes], shortest_run: usize) -> Option<[Vec<u8>; 2]> {
+        let columns = vec![Vec::new(); COLUMNS];
+        let mut split =
+            Self { rest: &[], shortest_run, columns, used: Vec::new(), opaque: Vec::new() };
+        for envelope in envelopes {
+            split.rest = envelope;
+            layout::envelope(&mut split).filter(|()| split.rest.is_empty())?;
+        }
+        if split.columns.iter().map(Vec::len).sum::<usize>() > MOST_NUMBERS {
+            return None;
+        }
+        let (mut bits, mut last_count) = (Writer::default(), 0);
+        for column in split.used.iter().map(|&column| &split.columns[column]) {
+            let is_as_long = std::mem::replace(&mut last_count, column.len()) == column.len();
+            bits.put(is_as_long.into(), 1);
+            if !is_as_long {
+                bits.put_sized(column.len() as u64);
+            }
+            numbers::write(column, &mut bits);
+        }
+        Some([bits.finish(), split.opaque])
+    }
+
+    fn push(&mut self, column: Column, number: u64) {
+        if self.columns[column].is_empty() {
+            self.used.push(column);
+        }
+        self.columns[column].push(number);
+    }
+
+    /// A padded one would be joined without its padding.
+    fn take_number(&mut self) -> Option<u64> {
+        let (number, rest) = postcard::take_from_bytes(self.rest).ok()?;
+        let bytes = self.rest.split_off(..self.rest.len() - rest.len())?;
+        (!matches!(bytes, [_, .., 0])).then_some(number)
+    }
+
+    /// Takes the text's first symbol. It comes with the number that it spells, if it is a run of digits.
+    fn take_symbol(&self, text: &mut &[u8]) -> Option<(u64, Option<u64>)> {
+        let digits = text.iter().take(LONGEST_RUN).take_while(|it| it.is_ascii_digit()).count();
+        if digits < self.shortest_run {
+            return text.split_off_first().map(|&character| (character.into(), None));
+        }
+        let append = |number: u64, digit: &u8| 10 * number + u64::from(digit - b'0');
+        Some((DIGITS + digits as u64, Some(text.split_off(..digits)?.iter().fold(0, append))))
+    }
+}
+
+impl Mover for Split<'_> {
+    fn number(&mut self, column: Column) -> Option<u64> {
+        self.take_number().inspect(|&number| self.push(column, number))
+    }
+
+    fn word(&mut self, column: Column) -> Option<()> {
+        let word = *self.rest.split_off(..8)?.first_chunk()?;
+        self.push(column, u64::from_le_bytes(word));
+        Some(())
+    }
+
+    fn text(&mut self, columns: Text) -> Option<()> {
+        let length = usize::try_from(self.take_number()?).ok()?;
+        let mut text = self.rest.split_off(..length).filter(|_| length <= layout::LONGEST_TEXT)?;
+        let symbols = Vec::from_iter(std::iter::from_fn(|| self.take_symbol(&mut text)));
+        self.push(columns.count(), symbols.len() as u64);
+        let mut runs = 0;
+        for (place, (symbol, number)) in symbols.into_iter().enumerate() {
+            self.push(columns.symbol(place)?, symbol);
+            if let Some(number) = number {
+                self.push(columns.run(runs), number);
+                runs += 1;
+            }
+        }
+        Some(())
+    }
+
+    fn opaque(&mut self, length: u64) -> Option<()> {
+        self.opaque.extend(self.rest.split_off(..usize::try_from(length).ok()?)?);
+        Some(())
+    }
+}
