@@ -1,5 +1,6 @@
 //! The batches that wait to be ordered, in one lane for each validator.
 
+pub(crate) mod acks;
 pub(crate) mod assembly;
 pub(crate) mod author;
 pub(crate) mod holdings;

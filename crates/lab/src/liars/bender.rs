@@ -8,15 +8,15 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use rand::{RngExt, seq::IndexedRandom};
 use serde::{Serialize, de::DeserializeOwned};
-use tallyrun_consensus::{BatchRange, Message};
+use tallyrun_consensus::{BatchRange, LaneAcks, Message, ShortProposal};
 use tallyrun_net::Sender;
 use tallyrun_node::{
-    Dialect, Hooks, Outgoing, PeerMessage,
+    Columns, Hooks, Outgoing, PeerMessage,
     backfill_message::{self as backfill, Part, Wanted},
     snapshot_message::{self as snapshots, PieceId},
 };
 use tallyrun_protocol::{
-    Batch, BatchBody, Block, Checkpoint, CheckpointProof, Height, Qc, Urgency, ValidatorId, codec,
+    BatchBody, Block, Checkpoint, CheckpointProof, Height, Qc, Urgency, ValidatorId, codec,
 };
 
 use self::bending::Bending;
@@ -65,14 +65,26 @@ impl Bender {
         }
     }
 
-    /// Only real links carry a batch in columns.
-    fn bend_columns(&self, batch: &Batch) {
-        if let Some(links) = self.links.get()
-            && let packed = PeerMessage::packed(batch.epoch, batch, Dialect::Release0_5)
-            && let Some(bent) = self.bending.lock().bend(&packed)
-        {
-            links.broadcast(bent.frame(), Urgency::Prompt);
-        }
+    /// Only real links carry the short forms, so these lies come on top of the others.
+    fn bend_short_form(&self, rogue: &Rogue, message: &Message) -> Option<()> {
+        let (links, bending) = (self.links.get()?, &mut *self.bending.lock());
+        bending.dice.random_ratio(1, MESSAGES_FOR_A_LIE).then_some(())?;
+        let epoch = rogue.committee.epoch();
+        let short = match message {
+            Message::Batch(batch) => PeerMessage::Columns(epoch, Columns::of(batch)?.into()),
+            Message::Proposal(proposal) if bending.dice.random() => {
+                let short = ShortProposal::of(proposal, &rogue.block(proposal.block.parent)?)?;
+                PeerMessage::Consensus(epoch, Message::ShortProposal(short.into()))
+            }
+            Message::Proposal(proposal) => {
+                let tips = (0..).map(ValidatorId).zip(proposal.block.cut.clone()).collect();
+                let short = LaneAcks { tips, vouched: Vec::new() }.shortened(bending.dice.random());
+                PeerMessage::Consensus(epoch, Message::ShortAcks(short))
+            }
+            _ => return None,
+        };
+        links.broadcast(bending.bend(&short)?.frame(), Urgency::Prompt);
+        Some(())
     }
 }
 
@@ -86,11 +98,7 @@ impl Lie for Bender {
             self.next_question_ms = rogue.now.ms + QUESTION_PERIOD_MS;
             self.ask(rogue);
         }
-        if let Message::Batch(batch) = &honest.message
-            && batch.tip().sequence.is_multiple_of(MESSAGES_FOR_A_LIE.into())
-        {
-            self.bend_columns(batch);
-        }
+        self.bend_short_form(rogue, &honest.message);
         let is_proposal = matches!(honest.message, Message::Proposal(_));
         let period = if is_proposal { PROPOSALS_FOR_A_LIE } else { MESSAGES_FOR_A_LIE };
         if rogue.dice.random_ratio(1, period)

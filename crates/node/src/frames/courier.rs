@@ -1,6 +1,6 @@
 //! Sends the core's messages, to each peer in the shortest form that it knows.
 
-use tallyrun_consensus::Message;
+use tallyrun_consensus::{Message, Replica};
 use tallyrun_protocol::{Batch, Digest, Epoch, Urgency, ValidatorId};
 
 use super::{dialect::Dialect, peer_message::PeerMessage, post::Post};
@@ -19,12 +19,26 @@ impl Courier {
         Self { post, packed: Default::default() }
     }
 
-    pub(crate) fn send(&mut self, to: &[ValidatorId], message: PeerMessage, urgency: Urgency) {
+    pub(crate) fn send(
+        &mut self,
+        core: &Replica,
+        to: &[ValidatorId],
+        message: PeerMessage,
+        urgency: Urgency,
+    ) {
         match &message {
             PeerMessage::Consensus(epoch, Message::Batch(batch))
                 if self.post.epochs.lock().latest().seats() >= FEWEST_SEATS =>
             {
                 self.send_packed(to, *epoch, batch, urgency);
+            }
+            PeerMessage::Consensus(epoch, whole)
+                if let Some(short) = core.shortened(whole, rand::random) =>
+            {
+                let short = PeerMessage::Consensus(*epoch, short);
+                let [recent, older] = self.post.split(to, short.dialect());
+                self.post.send(&recent, &short, urgency);
+                self.post.send(&older, &message, urgency);
             }
             _ => self.post.send(to, &message, urgency),
         }

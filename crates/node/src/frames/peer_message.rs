@@ -74,6 +74,7 @@ impl PeerMessage {
                 | MessageKind::FetchEpochs
                 | MessageKind::Epochs
                 | MessageKind::Beat => Dialect::Release0_4,
+                MessageKind::ShortProposal | MessageKind::ShortAcks => Dialect::Release0_5,
             },
             Self::SnapshotRequest(_)
             | Self::SnapshotReply(_)
@@ -159,7 +160,9 @@ impl PeerMessage {
         let plain = Self::Consensus(epoch, Message::Batch(batch.clone()));
         let columns = (dialect >= Dialect::Release0_5).then(|| Columns::of(batch)).flatten();
         let columns = columns.map(|columns| Self::Columns(epoch, columns.into()));
-        let packed = Packed::of(&plain.frame()).map(Self::Packed);
+        let frame = plain.frame();
+        let is_halved = columns.as_ref().is_some_and(|it| codec::encoded_len(it) < frame.len() / 2);
+        let packed = if is_halved { None } else { Packed::of(&frame).map(Self::Packed) };
         let forms = [plain].into_iter().chain(packed).chain(columns);
         forms.min_by_key(codec::encoded_len).expect("there is the plain one")
     }

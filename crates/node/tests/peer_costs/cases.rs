@@ -4,14 +4,17 @@ use std::{iter::successors, ops::Range};
 
 use bytes::Bytes;
 use tallyrun_consensus::{
-    BatchRange, Certificates, Endorsement, LaneAcks, Message, Proposal, Tc, Timeout, Vote,
+    BatchRange, Certificates, Change, Endorsement, LaneAcks, Message, Proposal, ShortProposal, Tc,
+    Timeout, Vote,
 };
-use tallyrun_node::{PeerMessage, backfill_message as backfill, snapshot_message as snapshots};
+use tallyrun_node::{
+    Columns, PeerMessage, backfill_message as backfill, snapshot_message as snapshots,
+};
 use tallyrun_protocol::{
-    Aggregate, Batch, BatchBody, Block, BlockBody, Checkpoint, CheckpointProof, Committee, Digest,
-    Epoch, EpochChange, EpochRecord, Genesis, Height, Identify, Qc, Release, Schedule, Signature,
-    StateCertificate, Statement, Tip, ValidatorId, View, bls, codec, development, leader_election,
-    validity::genesis_block,
+    AccountId, Aggregate, AssetId, Batch, BatchBody, Block, BlockBody, Checkpoint, CheckpointProof,
+    Committee, Digest, Entry, Envelope, Epoch, EpochChange, EpochRecord, Genesis, Height, Identify,
+    PartyId, Qc, Release, Schedule, Signature, StateCertificate, Statement, Tip, Transaction,
+    ValidatorId, View, bls, codec, development, leader_election, validity::genesis_block,
 };
 use tallyrun_state::Seal;
 
@@ -190,7 +193,17 @@ impl Maker<'_> {
             let proof = CheckpointProof { links: self.fill(Checkpoint::default()), certificate };
             Box::new(Seal { proof, block: first.clone() })
         };
+        let short = |count: usize| {
+            let Message::Proposal(whole) = propose(junk[0].clone()) else { unreachable!() };
+            let change =
+                Change { unchanged: 0, more_batches: 1, batch: Digest::ZERO, more_work: 1 };
+            let changes = self.fill(change).into_iter().take(count).collect();
+            let short = ShortProposal { changes, ..ShortProposal::of(&whole, &first).unwrap() };
+            Message::ShortProposal(short.into())
+        };
         vec![
+            lie("a short proposal with a false state certificate", short(0)),
+            lie("a short proposal that is a frame full of changes", short(usize::MAX)),
             lie("a proposal with a false state certificate", propose(junk[0].clone())),
             lie("a proposal that is a frame full of lanes", propose(long)),
             lie("a page of blocks with a false QC", Message::Blocks { blocks: junk, qc: false_qc }),
@@ -238,6 +251,8 @@ impl Maker<'_> {
     pub(crate) fn batches(&self) -> Vec<Case> {
         let empties = |count: usize| self.batch(vec![Bytes::new(); count.min(self.frame_bytes)]);
         let most = (BatchBody::MAX_WORK / BatchBody::ENVELOPE_WORK) as usize - 4;
+        let tips = (0..100).map(|lane| (ValidatorId(lane), Tip::START)).collect();
+        let every_lane = LaneAcks { tips, vouched: Vec::new() };
         vec![
             lie("a batch with as many empty envelopes as fit", Message::Batch(empties(most))),
             lie(
@@ -261,6 +276,8 @@ impl Maker<'_> {
                 Message::Batches(vec![empties(0); 2_048.min(self.frame_bytes / 128)]),
             ),
             lie("a frame full of empty batches", Message::Batches(self.fill(empties(0)))),
+            lie("a mark for every lane", Message::ShortAcks(every_lane.shortened([0; 16]))),
+            other("columns of as many transfers as fit, all alike", self.columns()),
             lie(
                 "a frame full of acknowledgements",
                 Message::LaneAcks(LaneAcks {
@@ -269,6 +286,16 @@ impl Maker<'_> {
                 }),
             ),
         ]
+    }
+
+    fn columns(&self) -> PeerMessage {
+        let (from, to, asset) = (AccountId(1 << 20), AccountId(1 << 21), AssetId(1 << 7));
+        let entries =
+            vec![Entry::new(Transaction::Transfer { from, to, asset, quantity: 1 }); 1_000];
+        let key = development::party_key(PartyId(0));
+        let envelope = Envelope::sign(Digest::ZERO, self.genesis.time, 0, entries, &[&key]);
+        let batch = self.batch(vec![envelope.unwrap().bytes().clone(); 18]);
+        PeerMessage::Columns(Epoch(0), Columns::of(&batch).unwrap().into())
     }
 
     /// Each asks for all that there is.

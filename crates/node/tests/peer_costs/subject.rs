@@ -37,7 +37,7 @@ pub(crate) struct Limit {
     pub is_query: bool,
 }
 
-pub(crate) const KINDS: usize = 26;
+pub(crate) const KINDS: usize = 28;
 
 /// A new kind must be given a limit here, and then a worst case in `cases.rs`.
 pub(crate) fn limit(message: &PeerMessage) -> Limit {
@@ -60,6 +60,8 @@ pub(crate) fn limit(message: &PeerMessage) -> Limit {
             Message::FetchEpochs { .. } => (13, 0, true),
             Message::Epochs(_) => (14, 0, false),
             Message::Beat { .. } => (23, 0, false),
+            Message::ShortProposal(_) => (26, 0, false),
+            Message::ShortAcks(_) => (27, 0, false),
         },
         PeerMessage::SnapshotRequest(snapshots::Request::Offer { .. }) => (15, 0, true),
         PeerMessage::SnapshotRequest(snapshots::Request::Piece(_)) => (16, 0, true),

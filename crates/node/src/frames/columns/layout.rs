@@ -50,7 +50,7 @@ pub(super) struct Text(Column);
 
 impl Text {
     /// Further runs of digits share the last of their columns.
-    const RUNS: usize = 4;
+    pub(super) const RUNS: usize = 4;
     const COLUMNS: usize = 1 + Self::RUNS + LONGEST_TEXT;
 
     /// Of how many symbols it has.

@@ -26,8 +26,10 @@ const MOST_NUMBERS: usize = 1 << 17;
 const DIGITS: u64 = 256;
 /// So many digits fit in a number.
 const LONGEST_RUN: usize = 19;
-/// Serial numbers and dates are best taken as numbers. In a random id, only a date at the end is.
-const SHORTEST_RUNS: [usize; 2] = [3, 13];
+/// Serial numbers and dates are best taken as numbers.
+const SHORTEST_RUN: usize = 3;
+/// A random id has many runs by chance, and then only a date at its end is.
+const SHORTEST_RUN_IF_RANDOM: usize = 13;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Columns {
@@ -45,8 +47,11 @@ impl Columns {
         if batch.envelopes.iter().map(Bytes::len).sum::<usize>() > MOST_BYTES {
             return None;
         }
-        let splits = SHORTEST_RUNS.iter().filter_map(|&run| Split::all(&batch.envelopes, run));
-        let [bits, opaque] = splits.min_by_key(|[bits, _]| bits.len())?.map(Bytes::from);
+        let mut split = Split::of(&batch.envelopes, SHORTEST_RUN)?;
+        if split.has_random_texts() {
+            split = Split::of(&batch.envelopes, SHORTEST_RUN_IF_RANDOM)?;
+        }
+        let [bits, opaque] = split.finish()?.map(Bytes::from);
         let envelopes = batch.envelopes.len().try_into().ok()?;
         Some(Self { rest: BatchBody { envelopes: Vec::new(), ..**batch }, envelopes, bits, opaque })
     }

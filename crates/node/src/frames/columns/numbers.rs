@@ -13,10 +13,13 @@ const DIFFERENCES: u64 = 1;
 /// The distinct numbers, by their differences, and then the place of each number among those.
 const DICTIONARY: u64 = 2;
 
+/// No other form could save much of a column that is shorter.
+const WORTH_A_SEARCH_BITS: u64 = 192;
+
 /// There must be some.
 pub(super) fn write(numbers: &[u64], to: &mut Writer) {
     let plain = Run::of(numbers.to_vec());
-    if plain.step == 0 {
+    if plain.bits < WORTH_A_SEARCH_BITS {
         to.put(PLAIN, FORM_BITS);
         return plain.write(to);
     }

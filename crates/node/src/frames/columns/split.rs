@@ -9,6 +9,7 @@ use super::{
     numbers,
 };
 
+#[derive(Default)]
 pub(super) struct Split<'a> {
     /// What is left of the envelope at hand.
     rest: &'a [u8],
@@ -18,23 +19,36 @@ pub(super) struct Split<'a> {
     /// The columns that are in use, in the order in which the receiver will first need them.
     used: Vec<Column>,
     opaque: Vec<u8>,
+    /// The symbols of the text at hand.
+    symbols: Vec<(u64, Option<u64>)>,
+    texts: usize,
+    /// How many of those have more runs of digits than there are columns for.
+    ragged_texts: usize,
 }
 
 impl<'a> Split<'a> {
-    /// The columns' bits and the opaque bytes, unless the layout does not fit some envelope.
-    pub(super) fn all(envelopes: &'a [Bytes], shortest_run: usize) -> Option<[Vec<u8>; 2]> {
-        let columns = vec![Vec::new(); COLUMNS];
+    /// Nothing if the layout does not fit some envelope.
+    pub(super) fn of(envelopes: &'a [Bytes], shortest_run: usize) -> Option<Self> {
         let mut split =
-            Self { rest: &[], shortest_run, columns, used: Vec::new(), opaque: Vec::new() };
+            Self { shortest_run, columns: vec![Vec::new(); COLUMNS], ..Self::default() };
         for envelope in envelopes {
             split.rest = envelope;
             layout::envelope(&mut split).filter(|()| split.rest.is_empty())?;
         }
-        if split.columns.iter().map(Vec::len).sum::<usize>() > MOST_NUMBERS {
+        Some(split)
+    }
+
+    pub(super) fn has_random_texts(&self) -> bool {
+        self.ragged_texts > self.texts / 16
+    }
+
+    /// The columns' bits and the opaque bytes, unless they are more than a receiver takes.
+    pub(super) fn finish(self) -> Option<[Vec<u8>; 2]> {
+        if self.columns.iter().map(Vec::len).sum::<usize>() > MOST_NUMBERS {
             return None;
         }
         let (mut bits, mut last_count) = (Writer::default(), 0);
-        for column in split.used.iter().map(|&column| &split.columns[column]) {
+        for column in self.used.iter().map(|&column| &self.columns[column]) {
             let is_as_long = std::mem::replace(&mut last_count, column.len()) == column.len();
             bits.put(is_as_long.into(), 1);
             if !is_as_long {
@@ -42,7 +56,7 @@ impl<'a> Split<'a> {
             }
             numbers::write(column, &mut bits);
         }
-        Some([bits.finish(), split.opaque])
+        Some([bits.finish(), self.opaque])
     }
 
     fn push(&mut self, column: Column, number: u64) {
@@ -84,16 +98,20 @@ impl Mover for Split<'_> {
     fn text(&mut self, columns: Text) -> Option<()> {
         let length = usize::try_from(self.take_number()?).ok()?;
         let mut text = self.rest.split_off(..length).filter(|_| length <= layout::LONGEST_TEXT)?;
-        let symbols = Vec::from_iter(std::iter::from_fn(|| self.take_symbol(&mut text)));
+        let mut symbols = std::mem::take(&mut self.symbols);
+        symbols.extend(std::iter::from_fn(|| self.take_symbol(&mut text)));
         self.push(columns.count(), symbols.len() as u64);
         let mut runs = 0;
-        for (place, (symbol, number)) in symbols.into_iter().enumerate() {
+        for (place, (symbol, number)) in symbols.drain(..).enumerate() {
             self.push(columns.symbol(place)?, symbol);
             if let Some(number) = number {
                 self.push(columns.run(runs), number);
                 runs += 1;
             }
         }
+        self.symbols = symbols;
+        self.texts += 1;
+        self.ragged_texts += usize::from(runs > Text::RUNS);
         Some(())
     }
 

@@ -2,7 +2,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tallyrun_consensus::Message;
 use tallyrun_protocol::{
     AccountId, AssetId, Booking, Dated, DatedInstruction, Digest, Entry, Epoch, Instruction, Once,
-    PartyId, Side, Signature, Timestamp, Tip, TradeId, Transaction, ValidatorId, codec,
+    PartyId, Side, Signature, Timestamp, Tip, TradeId, Transaction, ValidatorId,
     development::party_key,
 };
 
@@ -104,7 +104,6 @@ fn instructions_take_a_fifth_less_than_release_0_4_sends_whatever_their_ids() {
     for batch in [serial_ids(), random_ids] {
         let [old, new] =
             [Dialect::Release0_4, Dialect::Release0_5].map(|it| frame_bytes(&batch, it));
-        println!("{} {old} {new}", codec::encoded_len(&batch));
         assert!(5 * new < 4 * old, "{new} against {old}");
     }
 }
