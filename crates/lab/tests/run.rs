@@ -96,13 +96,13 @@ fn a_trace_comes_back_from_the_chain_with_its_outcomes() {
 fn the_findings_of_several_machines_merge_into_one_report() {
     let _shared = CORES.read();
     let folder = tempfile::tempdir().unwrap();
-    let hosts = "localhost validators=3\nlocalhost\nlocalhost validators=0 replays\n";
+    let hosts = "localhost validators=3\nlocalhost\nlocalhost validators=0 member=0 replays\n";
     fs::write(folder.path().join("hosts"), hosts).unwrap();
     let start = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 2;
-    let first_port = tallyrun_node::ports::reserve(8).unwrap()[0];
+    let first_port = tallyrun_node::ports::reserve(11).unwrap()[0];
     let machines = [0, 1, 2].map(|index| {
         let own = format!("--index={index} --start={start} --first-port={first_port}");
-        let shared = "--hosts=hosts --seed=1 --out=found --rate=100 --seconds=4 --linger=15";
+        let shared = "--hosts=hosts --seed=1 --out=found --rate=100 --seconds=4 --members=300";
         let mut command = lab(folder.path(), &["host", SMOKE]);
         command.args(own.split(' ')).args(shared.split(' ')).spawn().unwrap()
     });
@@ -110,6 +110,30 @@ fn the_findings_of_several_machines_merge_into_one_report() {
     succeeds(lab(folder.path(), &["merge", "found", "--out=out"]).output().unwrap());
     let report = report(folder.path());
     assert_eq!((&report["machines"], &report["certified"]), (&3.into(), &400.into()));
+}
+
+#[test]
+fn machines_measure_the_lines_between_them() {
+    let _shared = CORES.read();
+    let folder = tempfile::tempdir().unwrap();
+    fs::write(folder.path().join("hosts"), "localhost\n".repeat(3)).unwrap();
+    let start = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 5;
+    let first_port = tallyrun_node::ports::reserve(3).unwrap()[0];
+    let machines = [0, 1, 2].map(|index| {
+        let own = format!("--index={index} --start={start} --first-port={first_port}");
+        let mut command =
+            lab(folder.path(), &["lines", "--hosts=hosts", "--mbit=2", "--seconds=2"]);
+        command.args(own.split(' ')).spawn().unwrap()
+    });
+    let (mut up, mut down) = (0.0, 0.0);
+    for output in machines.map(|machine| machine.wait_with_output().unwrap()) {
+        let said = String::from_utf8_lossy(&output.stdout).into_owned();
+        succeeds(output);
+        let rates = Vec::from_iter(said.split([' ', ';', '\n']).flat_map(str::parse::<f64>));
+        assert!(rates.len() == 2 && rates.iter().all(|rate| (0.1..=2.1).contains(rate)), "{said}");
+        (up, down) = (up + rates[0], down + rates[1]);
+    }
+    assert!((up - down).abs() < 0.35, "{up} were sent, and {down} received");
 }
 
 #[test]
@@ -143,7 +167,7 @@ fn the_validators_are_changed_across_machines() {
     fs::write(folder.path().join("hosts"), "localhost validators=2\n".repeat(3)).unwrap();
     let scenario = SMOKE.replace("smoke", "reconfigure");
     let start = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 2;
-    let first_port = tallyrun_node::ports::reserve(12).unwrap()[0];
+    let first_port = tallyrun_node::ports::reserve(15).unwrap()[0];
     let machines = [0, 1, 2].map(|index| {
         let own = format!("--index={index} --start={start} --first-port={first_port}");
         let shared = "--hosts=hosts --seed=1 --out=found --small --linger=20";
@@ -183,7 +207,7 @@ fn machines_share_a_trace_between_them() {
     let write = ["trace", "--out=trace.csv", "--accounts=10000", "--rate=70", "--seconds=2"];
     succeeds(lab(folder.path(), &write).output().unwrap());
     let start = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 2;
-    let first_port = tallyrun_node::ports::reserve(8).unwrap()[0];
+    let first_port = tallyrun_node::ports::reserve(10).unwrap()[0];
     let machines = [0, 1].map(|index| {
         let own = format!("--index={index} --start={start} --first-port={first_port}");
         let shared = "--hosts=hosts --seed=1 --out=found --trace=trace.csv --linger=15";

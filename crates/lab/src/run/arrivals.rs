@@ -19,6 +19,30 @@ pub(crate) const DOMINANT: PartyId = PartyId(0);
 /// One member's rows, by rising time.
 pub(crate) type Arrivals = Box<dyn Iterator<Item = Row> + Send>;
 
+/// Splits each party's rows among so many *desks*. The ledger has a hundred members, which are too few to keep the
+/// lanes of a larger network busy. So each desk counts as a member, with a client, a home and figures of its own.
+pub(crate) fn among_desks(
+    desks: u64,
+    of_parties: impl Fn() -> Result<Vec<Arrivals>>,
+) -> Result<Vec<Arrivals>> {
+    let mut members = Vec::new();
+    for desk in 0..desks {
+        let is_own = move |row: &Row| row.at_us % desks == desk;
+        let own = |rows: Arrivals| Box::new(rows.filter(is_own)) as Arrivals;
+        members.extend(of_parties()?.into_iter().map(own));
+    }
+    Ok(members)
+}
+
+pub(crate) fn party_of(member: PartyId) -> PartyId {
+    PartyId(member.0 % MEMBERS)
+}
+
+/// Who sends the party's row of this time.
+pub(crate) fn member_of(party: PartyId, at_us: u64, desks: u64) -> PartyId {
+    PartyId(party.0 + MEMBERS * (at_us % desks))
+}
+
 /// For each member.
 pub(crate) fn of_trace(rows: Vec<Row>) -> Vec<Arrivals> {
     let mut members = vec![Vec::new(); MEMBERS as usize];

@@ -60,12 +60,15 @@ pub(crate) struct Brief<'a> {
     pub start: Timestamp,
     /// Those for which it will get the whole record.
     pub members: Vec<PartyId>,
+    /// How many members each party has.
+    pub desks: u64,
 }
 
 pub(crate) struct Checker {
     depth: Depth,
     start: Timestamp,
     members: Vec<PartyId>,
+    desks: u64,
     rulebook: Rulebook,
     parties: HashMap<PublicKey, PartyId>,
     /// Envelopes that their members are done with, and that have not been met in the chain.
@@ -102,12 +105,13 @@ struct Found {
 }
 
 impl Checker {
-    pub(crate) fn new(Brief { genesis, depth, start, members }: Brief<'_>) -> Self {
+    pub(crate) fn new(Brief { genesis, depth, start, members, desks }: Brief<'_>) -> Self {
         let parties = genesis.parties.iter().zip(0..).map(|(party, id)| (party.key, PartyId(id)));
         Self {
             depth,
             start,
             members,
+            desks,
             rulebook: Rulebook::new(genesis),
             parties: parties.collect(),
             awaited: HashMap::default(),
@@ -285,7 +289,9 @@ impl Checker {
         let content = envelope.content();
         let signers = || content.signers.iter().filter_map(|key| self.parties.get(key));
         let member = signers().find(|signer| signer.0 < MEMBERS);
-        if member.is_some_and(|member| !self.members.contains(member)) {
+        let at_us = crate::reference::number(&content.entries[0].reference);
+        let sender = member.map(|&party| super::arrivals::member_of(party, at_us, self.desks));
+        if sender.is_some_and(|sender| !self.members.contains(&sender)) {
             return;
         }
         // A validator declares its protocol version by itself after an upgrade.

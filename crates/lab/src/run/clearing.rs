@@ -49,7 +49,8 @@ impl Clearing {
     /// It has a runtime of its own, since a member would be late while the settler planned on theirs.
     #[tokio::main(flavor = "multi_thread", worker_threads = 2)]
     pub(crate) async fn conduct(self, run: Arc<Run>) -> Result<()> {
-        let client = Client::new(run.verifier.clone(), run.config_of(VENUE))?;
+        let client =
+            Client::new(run.verifier.clone(), run.config_of(VENUE, run.plan.home_of(VENUE)))?;
         let due_us = (self.due_at * 1e6) as u64;
         self.give_lines(&client).await?;
         self.book(&run, &client, due_us).await?;

@@ -32,6 +32,8 @@ pub(crate) struct Findings {
     pub seed: u64,
     /// Whether the load came from a trace.
     pub trace: bool,
+    /// How many members each party has.
+    pub desks: u64,
     /// This machine's index, and how many there are.
     pub machine: (usize, usize),
     pub cores: usize,
@@ -76,7 +78,13 @@ pub(crate) struct Load {
 impl Findings {
     pub(crate) fn new(plan: &Plan) -> Self {
         let scenario = toml::to_string(&plan.scenario).expect("it was read from TOML");
-        Self { scenario, seed: plan.seed, machine: (0, 1), ..Self::default() }
+        Self {
+            scenario,
+            seed: plan.seed,
+            desks: plan.scenario.desks(),
+            machine: (0, 1),
+            ..Self::default()
+        }
     }
 
     pub(crate) fn plan(&self) -> Result<Plan> {
@@ -154,7 +162,7 @@ impl Findings {
             }
             whole.add(machine);
         }
-        if whole.tallies.len() as u64 != MEMBERS {
+        if whole.tallies.len() as u64 != MEMBERS * whole.desks {
             flaws.push((Promise::Run, "the record of some members is lost".into()));
         }
         let flaws = flaws.into_iter().map(|(promise, detail)| Violation { promise, detail });
@@ -165,6 +173,7 @@ impl Findings {
 
     fn add(&mut self, machine: Self) {
         self.trace |= machine.trace;
+        self.desks = machine.desks;
         self.cores = self.cores.max(machine.cores);
         self.settings.extend(machine.settings);
         self.tallies.extend(machine.tallies);
@@ -209,6 +218,7 @@ mod tests {
         let ids = [Digest([1; 32]), Digest([2; 32])];
         let mut machines = Vec::from_iter((0..2).map(|index| Findings {
             machine: (index, 2),
+            desks: 1,
             tallies: (index as u64..MEMBERS).step_by(2).map(|m| (PartyId(m), Vec::new())).collect(),
             ..Findings::default()
         }));

@@ -189,7 +189,8 @@ impl Site {
         let (path, mut config) = seat.furnish(ground.data)?;
         config.api.urls = vec![own.api_url()];
         // The members of one machine share its address, so it gets the time of all of theirs.
-        let members = development::MEMBERS.div_ceil(ground.addresses.len() as u64);
+        let members =
+            (development::MEMBERS * plan.scenario.desks()).div_ceil(ground.addresses.len() as u64);
         let time = &mut config.api.limits.address_cpu_ms_per_second;
         *time = time.saturating_mul(members.try_into()?);
         let mut table = Table::try_from(config)?;

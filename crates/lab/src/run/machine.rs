@@ -23,11 +23,12 @@ use super::{
     changes::Changes,
     check::{Brief, Checker, Depth},
     clock::{Clock, timestamp},
+    company::{Company, Ports, Stage},
     context::Run,
     emulator::Counts,
     faults::Faults,
     findings::{Findings, Load},
-    fleet::{Address, Fleet, Site},
+    fleet::{Address, Fleet, Ground, Site},
     member::Member,
     offices::Offices,
     plan::Plan,
@@ -44,6 +45,8 @@ use super::{
 const SURVEY: Duration = Duration::from_secs(1);
 /// For all validators to be healthy at the start, and to have caught up at the end.
 const READY_WITHIN: Duration = Duration::from_secs(120);
+/// No block is dated further ahead of this machine's clock, once a member has its result.
+const CLOCKS_APART: Duration = Duration::from_secs(2);
 
 /// What this machine is to do.
 pub(crate) struct Part {
@@ -51,33 +54,40 @@ pub(crate) struct Part {
     pub depth: Depth,
     /// When the load begins. By default, once all validators are healthy.
     pub start: Option<SystemTime>,
-    /// How long after the load other machines may still need this one's validators.
+    /// How long after the load machines that cannot be reached may still need this one's validators.
     pub linger: Duration,
+    pub ports: Ports,
     pub committed: Option<PathBuf>,
     pub meter: Meter,
 }
 
 pub(crate) fn play(
     plan: Plan,
-    genesis: &Genesis,
-    addresses: &[Address],
+    &Ground { genesis, addresses, .. }: &Ground,
     fleet: &Arc<Fleet>,
-    part: Part,
+    mut part: Part,
+    keep: impl FnOnce(&mut Findings) -> Result<()>,
 ) -> Result<Findings> {
     let cores = thread::available_parallelism()?.get();
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
-    let runtime = runtime.worker_threads((cores / 4).clamp(2, 8)).enable_all().build()?;
+    let threads = if fleet.sites.is_empty() { cores } else { cores / 4 };
+    let runtime = runtime.worker_threads(threads.clamp(2, 8)).enable_all().build()?;
     let urls = Vec::from_iter(addresses.iter().map(Address::api_url));
     let findings = runtime.block_on(async {
+        let mut company = Company::open(mem::take(&mut part.ports)).await?;
         let mut run = Run::new(plan, genesis, urls, fleet.emulator.clone())?;
         fleet.founders(&run.plan).try_for_each(|site| site.process.lock().start())?;
         let ready_ms = if fleet.resumed { None } else { ready(&run, fleet, part.start).await? };
         run.clock = Clock::starting_at(part.start.unwrap_or_else(|| SystemTime::now() + SURVEY));
-        anyhow::Ok(Findings {
-            cores,
-            ready_ms,
-            ..conduct(Arc::new(run), genesis, fleet, part).await?
-        })
+        let (clock, linger_us) = (run.clock, run.end_us() + part.linger.as_micros() as u64);
+        let findings = conduct(Arc::new(run), genesis, fleet, part, &mut company).await?;
+        let mut findings = Findings { cores, ready_ms, ..findings };
+        keep(&mut findings)?;
+        company.pass(Stage::Checked).await;
+        if !company.all_pass(Stage::Checked).await {
+            clock.reach(linger_us).await;
+        }
+        anyhow::Ok(findings)
     });
     fleet.stop();
     runtime.shutdown_background();
@@ -115,6 +125,7 @@ async fn conduct(
     genesis: &Genesis,
     fleet: &Arc<Fleet>,
     part: Part,
+    company: &mut Company,
 ) -> Result<Findings> {
     let (mut members, mut sending) = (Vec::new(), Vec::new());
     let cores = thread::available_parallelism()?.get();
@@ -134,7 +145,8 @@ async fn conduct(
         genesis,
         depth: if follows { Depth::Replay } else { part.depth },
         start: run.clock.start(),
-        members: members.iter().map(|member| member.id).collect(),
+        members: members.iter().map(|member| member.number).collect(),
+        desks: run.plan.scenario.desks(),
     });
     let readback = Readback::new(run.clone(), checker, part.committed.as_deref())?;
     let (stop_following, stopped) = oneshot::channel();
@@ -146,8 +158,12 @@ async fn conduct(
     let reading = tokio::spawn(readers.clone().read_during_load());
     let changing = tokio::spawn(Changes::make_all(run.clone(), fleet.clone()));
     // Across machines it is the part of the one that has the first member.
-    let clearing =
-        run.plan.scenario.load.clearing.filter(|_| members.iter().any(|it| it.id == PartyId(0)));
+    let clearing = run
+        .plan
+        .scenario
+        .load
+        .clearing
+        .filter(|_| members.iter().any(|it| it.number == PartyId(0)));
     let clearing = spawn_blocking({
         let run = run.clone();
         move || clearing?.conduct(run).err().map(|error| format!("{error:#}"))
@@ -162,6 +178,7 @@ async fn conduct(
     reading.await?;
     join_all(sending).await.into_iter().collect::<Result<(), _>>()?;
     let failed_clearing = clearing.await?;
+    company.pass(Stage::Sent).await;
 
     let honest = Vec::from_iter(fleet.up().filter(|&id| run.plan.is_honest(id)));
     let last_words = join_all(honest.iter().map(|&id| readers.last_word(id, READY_WITHIN))).await;
@@ -183,14 +200,20 @@ async fn conduct(
     for member in &members {
         let diary = mem::take(&mut *member.diary.lock());
         closing.unended += diary.endings.open();
-        findings.add_member(member.id, diary);
+        findings.add_member(member.number, diary);
     }
 
     // Other machines' members may finish later than ours, and the replay must cover them too.
-    let overtime = if part.depth == Depth::Replay { part.linger / 3 } else { Duration::ZERO };
-    let until = part.start.map_or(Timestamp(0), |start| {
-        timestamp(start + Duration::from_micros(run.end_us()) + overtime)
-    });
+    let mut until = Timestamp(0);
+    if let Some(start) = part.start {
+        until = timestamp(start + Duration::from_micros(run.end_us()));
+        if part.depth == Depth::Replay {
+            let are_done = company.all_pass(Stage::Sent).await;
+            let overtime = if are_done { Duration::ZERO } else { part.linger / 3 };
+            until = timestamp(SystemTime::now() + CLOCKS_APART)
+                .max(until + overtime.as_millis() as u64);
+        }
+    }
     stop_following.send(()).ok();
     let mut readback = following.await?.context("cannot check the run")?;
     let cut_short = readback.read_the_rest(current, until).await.context("cannot check the run")?;
@@ -212,7 +235,6 @@ async fn conduct(
     }
     (findings.progress, findings.lab_cpu_us) = (watched.progress, lab_cpu_us);
     (findings.rss_kib, findings.reads) = (rss_kib, readers.answered());
-    run.clock.reach(run.end_us() + part.linger.as_micros() as u64).await;
     Ok(findings)
 }
 

@@ -103,7 +103,7 @@ impl History {
 
     fn checker(&self, depth: Depth) -> Checker {
         let (members, start) = (self.members.clone(), Timestamp(0));
-        Checker::new(Brief { genesis: &GENESIS, depth, start, members })
+        Checker::new(Brief { desks: 1, genesis: &GENESIS, depth, start, members })
     }
 
     /// It makes no difference whether envelopes and notices are recorded before their blocks or after.
