@@ -13,7 +13,7 @@ use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
     sync::watch,
-    time::timeout,
+    time::{sleep, timeout},
 };
 
 const CONNECT_WITHIN: Duration = Duration::from_secs(10);
@@ -82,6 +82,17 @@ impl Company {
         };
         join_all(self.others.iter_mut().map(wait)).await;
         self.others.iter().all(Option::is_some)
+    }
+
+    /// The last machine to pass the last stage has nobody to wait for, but must tell the others before it ends.
+    pub(crate) async fn leave(self) {
+        let are_told = async {
+            // The listener has one receiver, and each who is being told has another.
+            while self.passed.receiver_count() > 1 {
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        timeout(CONNECT_WITHIN, are_told).await.ok();
     }
 }
 

@@ -87,6 +87,7 @@ pub(crate) fn play(
         if !company.all_pass(Stage::Checked).await {
             clock.reach(linger_us).await;
         }
+        company.leave().await;
         anyhow::Ok(findings)
     });
     fleet.stop();

@@ -94,6 +94,7 @@ fn rare_messages(world: &World) -> [Message; 3] {
 
 #[cfg(test)]
 mod tests {
+    use tallyrun_consensus::MessageKind;
     use tallyrun_protocol::codec;
 
     use super::*;
@@ -106,6 +107,9 @@ mod tests {
         // A kind's number with nothing after it ends too early. Any other number is unknown.
         let unknown = codec::decode::<Message>(&[127]);
         let exists = |&number: &u8| codec::decode::<Message>(&[number]) != unknown;
+        // Only a real validator's driver makes these of whole messages, and the `bender` tampers with them there.
+        let short_forms = [MessageKind::ShortProposal as u8, MessageKind::ShortAcks as u8];
+        let exists = |number: &u8| exists(number) && !short_forms.contains(number);
         assert_eq!(CATALOG.kinds.len(), (0..127).filter(exists).count());
     }
 }
