@@ -1,5 +1,8 @@
-//! What a client remembers of each validator, and so whom it chooses: the nearest that is there, has
-//! room and is not being avoided.
+//! What a client remembers of each validator, and so whom it chooses.
+//!
+//! The lead is the first, in a fixed order, that is there, has room and is in good [standing](Standing). The home
+//! comes first, and then the nearest, unless the client is [wary](Wariness). It keeps to one lead, since each further
+//! one may be a liar.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -7,56 +10,30 @@ use std::{
 };
 
 use tallyrun_protocol::{
-    Digest, Timestamp,
+    Digest, Height, Timestamp,
     api::{Code, Problem},
-    timing::RETRY_PAUSE_MS,
+    timing::{REACH_MS, RETRY_PAUSE_MS},
 };
 
 use super::{
     Attempt, Role, Terms,
-    burden::Burden,
+    burden::{self, Burden},
     gathering::Gathering,
+    pace::{Ordered, Pace},
     period::{Overload, Period},
-    rounds::Rounds,
+    rounds::{Grounds, Rounds},
+    standing::{Fault, Standing},
+    wariness::Wariness,
     watch::Watch,
     window::Window,
 };
 
-/// How many envelopes a validator other than the home may lead at once, before it has any record. That
-/// is about a second of a small member's envelopes, and all that a liar can sit on at first.
-const FIRST_TRUST: u64 = 8;
-/// The member has chosen its home, so only bytes limit what that leads.
-const HOME_TRUST: u64 = u64::MAX;
-/// How long a validator is avoided after a fault. That doubles with each, unless it has kept clean
-/// for the longest of these times. The first outlasts the envelopes that were with it, and the longest
-/// lets a liar have one envelope in two minutes.
-const FIRST_PENALTY_MS: u64 = 2_000;
-const LONGEST_PENALTY_MS: u64 = 128_000;
 /// A liar could otherwise name any time, and an honest validator rarely knows further ahead.
 const LONGEST_REST_MS: u64 = 30_000;
 /// Of so many envelopes without a result the place in line is remembered, which takes a few megabytes.
 const MOST_PLACES: usize = 65_536;
-/// For this long after a lead was overtaken, each envelope draws its own standbys. Shared ones are as often all
-/// liars, or all far away, but then for a whole group at once, which decides the worst member's wait.
-const ALERT_MS: u64 = 30_000;
-/// The same after a standby's mere word. A healthy chain has needless rescues too, and by then the result tells.
-const SUSPICION_MS: u64 = 1_500;
-/// So many of the nearest are pinged ahead of a roll call. If a third of them are dead, the rest are trusted with
-/// a second or two of a member's envelopes.
+/// So many of the nearest are pinged ahead of a roll call, so that one of them is alive and can lead at once.
 const CALLED_EARLY: usize = 8;
-
-/// Why a validator is avoided. All have the same consequence, and differ only in the log.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Fault {
-    /// It was unreachable, or its answer was forged or of no use.
-    Failed,
-    /// It led an envelope that was ordered late, after another validator had stepped in.
-    Overtaken,
-    /// It claimed to have rescued an envelope that was ordered too early for that.
-    FalseAlarm,
-    /// It was slow to refuse an envelope or to answer a read.
-    Slow,
-}
 
 /// What comes of a [tick](Directory::tick).
 pub struct Tick {
@@ -72,11 +49,11 @@ pub struct Directory {
     home: usize,
     records: Vec<Record>,
     nearest_first: Vec<usize>,
-    /// Whether a lead has ever sat on an envelope. Its neighbours may be its accomplices.
-    is_wary: bool,
-    /// Whether a record's `passed` or `cut_off_since` has changed since the last tick.
+    wariness: Wariness,
+    /// Whether a record's `lost_before` has changed since the last tick.
     lead_was_passed: bool,
     gathering: Gathering,
+    pub(super) pace: Pace,
     pub(super) rounds: Rounds,
     /// How many deliveries have begun, which gives each its number.
     deliveries: u64,
@@ -97,17 +74,11 @@ struct Record {
     is_left_out: bool,
     /// It has asked not to be asked for a read before this.
     rests_until: u64,
-    /// Before this it is chosen only for want of others.
-    avoided_until: u64,
-    penalty_ms: u64,
-    /// How many envelopes it should lead at once. Each success adds one, so a validator that is new or
-    /// was at fault can sit on few. It gets more only if no other can be trusted with them either.
-    trust: u64,
-    /// Whether it has led an envelope to its result since its last fault.
-    has_delivered: bool,
-    passed: Option<Passing>,
-    /// It has said that no block commits, after an envelope of this time had its result.
-    cut_off_since: u64,
+    standing: Standing,
+    /// The chain goes on without what it was given before this time, so that needs another lead.
+    lost_before: u64,
+    /// When it was given the youngest envelope that it has had ordered, and the height of that.
+    youngest_delivered: (u64, Height),
     /// None until it refuses or fails.
     window: Option<Window>,
     watch: Watch,
@@ -115,14 +86,6 @@ struct Record {
     /// What it leads now.
     envelopes: u64,
     burden: Burden,
-}
-
-/// A standby's word that the chain has left out an envelope of some lead's.
-#[derive(Clone, Copy)]
-struct Passing {
-    /// When the lead was given that envelope.
-    asked: u64,
-    rescuer: usize,
 }
 
 impl Record {
@@ -148,17 +111,17 @@ pub(super) struct Place {
 impl Directory {
     /// `guesses_ms` stand for the round trips until those are measured.
     pub fn new(home: usize, guesses_ms: impl IntoIterator<Item = u64>) -> Self {
-        let record = |round_trip_ms| Record { round_trip_ms, trust: FIRST_TRUST, ..<_>::default() };
-        let mut records = Vec::from_iter(guesses_ms.into_iter().map(record));
-        records[home].trust = HOME_TRUST;
+        let record = |round_trip_ms| Record { round_trip_ms, ..Record::default() };
+        let records = Vec::from_iter(guesses_ms.into_iter().map(record));
         let nearest_first = Vec::from_iter(0..records.len());
         let mut directory = Self {
             home,
             records,
             nearest_first,
-            is_wary: false,
+            wariness: Wariness::default(),
             lead_was_passed: false,
             gathering: Gathering::default(),
+            pace: Pace::default(),
             rounds: Rounds::default(),
             deliveries: 0,
             line: VecDeque::new(),
@@ -176,6 +139,7 @@ impl Directory {
             record.is_left_out = !places.contains(&place);
         }
         self.nearest_first.retain(|&place| !self.records[place].is_left_out);
+        self.sort();
         self
     }
 
@@ -198,7 +162,7 @@ impl Directory {
     }
 
     pub fn is_avoided(&self, validator: usize, now: u64) -> bool {
-        now < self.records[validator].avoided_until
+        self.records[validator].standing.is_avoided(now)
     }
 
     pub fn rest(&mut self, validator: usize, pause_ms: u64, now: u64) {
@@ -208,21 +172,17 @@ impl Directory {
 
     /// Holds a fault against the validator, in something that it was asked at `asked`.
     pub fn blame(&mut self, validator: usize, fault: Fault, asked: u64, now: u64) {
-        let record = &mut self.records[validator];
-        // One failure is noticed by every request in flight, and must count once.
-        if asked < record.avoided_until {
+        let Some(for_ms) = self.records[validator].standing.blame(fault, asked, now) else {
             return;
-        }
-        let relapsed = now < record.avoided_until + LONGEST_PENALTY_MS;
-        let doubled = if relapsed { 2 * record.penalty_ms } else { 0 };
-        record.penalty_ms = doubled.clamp(FIRST_PENALTY_MS, LONGEST_PENALTY_MS);
-        record.avoided_until = now + record.penalty_ms;
-        (record.trust, record.has_delivered) = (1, false);
+        };
+        tracing::info!(validator, ?fault, for_ms, "avoiding a validator");
         if fault == Fault::Overtaken {
-            self.is_wary = true;
-            self.gathering.alert(now + ALERT_MS);
+            self.wariness.note_sitting(for_ms, now);
+            if asked >= self.records[validator].lost_before {
+                self.take_envelopes_from(validator, Grounds::Result, now);
+            }
+            self.sort();
         }
-        tracing::info!(validator, ?fault, for_ms = record.penalty_ms, "avoiding a validator");
     }
 
     /// Call it every [`TICK_MS`](super::TICK_MS), for as long as any delivery is open.
@@ -267,6 +227,13 @@ impl Directory {
         self.gathering.join(fresh_lot, now)
     }
 
+    /// Whether one standby is enough for a new envelope with this lead.
+    pub(super) fn is_calm_stream(&self, lead: usize, now: u64) -> bool {
+        self.gathering.is_streaming()
+            && self.records[lead].standing.has_delivered()
+            && !self.wariness.is_alert(now)
+    }
+
     /// A ping has had its answer, or its connection has failed.
     pub fn pinged(&mut self, validator: usize, was_answered: bool, now: u64) {
         if was_answered {
@@ -298,7 +265,7 @@ impl Directory {
 
     /// Whether the lead will not get the envelope ordered, since it is silent or the chain goes on without it.
     pub(super) fn is_lost(&self, lead: &Attempt) -> bool {
-        self.is_silent(lead.validator) || lead.began < self.records[lead.validator].cut_off_since
+        self.is_silent(lead.validator) || lead.began < self.records[lead.validator].lost_before
     }
 
     /// The validator has refused the attempt, or has failed it.
@@ -314,9 +281,12 @@ impl Directory {
         let youngest_result = self.rounds.youngest_result();
         let record = &mut self.records[validator];
         let sees_no_chain = why.as_ref().is_some_and(|problem| problem.code == Code::NoQuorum);
-        if sees_no_chain && youngest_result > record.cut_off_since {
-            record.cut_off_since = youngest_result;
+        if sees_no_chain && youngest_result > record.lost_before {
+            record.lost_before = youngest_result;
             self.lead_was_passed |= record.envelopes > u64::from(role == Role::Lead);
+        }
+        if role == Role::Lead && why.as_ref().is_some_and(|problem| problem.code == Code::Backlog) {
+            self.pace.note_strain(now);
         }
         // Only a lead refuses at once. A hold or a failure has lasted as long as the trouble did.
         let is_prompt = role == Role::Lead && why.is_some();
@@ -324,35 +294,47 @@ impl Directory {
         record.window = Some(Window::closed(now + pause_ms, took_ms, record.envelopes, why));
     }
 
-    /// A lead has had an envelope for too long, although it is not yet known to be at fault.
-    pub(super) fn grow_wary(&mut self) {
-        self.is_wary = true;
+    /// A standby says that it has rescued an envelope from the lead. That is known a second before any result.
+    pub(super) fn note_rescue(&mut self, lead: &Attempt, rescuer: usize, now: u64) {
+        let is_news = !self.is_lost(lead) && !self.records[lead.validator].standing.is_paused(now);
+        if is_news && self.records[rescuer].standing.speak(now) {
+            self.records[lead.validator].standing.accuse(rescuer, now);
+            self.wariness.note_word(now);
+            self.take_envelopes_from(lead.validator, Grounds::Word, now);
+        }
     }
 
-    /// A standby says that it has rescued an envelope which the lead was given at `asked`.
-    pub(super) fn note_rescue(&mut self, lead: usize, asked: u64, rescuer: usize, now: u64) {
-        if self.is_avoided(rescuer, now) {
-            return;
-        }
-        self.gathering.alert(now + SUSPICION_MS);
-        let is_news =
-            |known: Passing| asked > known.asked && self.gathering.may_have_shared(known.asked);
-        if self.records[lead].passed.is_none_or(is_news) {
-            self.records[lead].passed = Some(Passing { asked, rescuer });
+    /// The best lead for what is taken from this one. If its word is true it is at work, and if not, nothing is lost.
+    pub(super) fn accuser_of(&self, lead: &Attempt) -> Option<usize> {
+        self.records[lead.validator].standing.accuser_since(lead.began)
+    }
+
+    /// A lane keeps its order, so if the chain has left out one envelope, it has left out the later ones too.
+    fn take_envelopes_from(&mut self, lead: usize, grounds: Grounds, now: u64) {
+        let record = &mut self.records[lead];
+        if self.rounds.pay_for_move(grounds, record.envelopes) {
+            record.lost_before = now + 1;
             self.lead_was_passed = true;
         }
     }
 
-    /// Who has rescued an envelope that the lead was given at `asked` or later, if envelopes then shared their
-    /// standbys. A lane keeps its order, so the earlier one has been left out too, or is about to have its result.
-    pub(super) fn rescuer_since(&self, lead: usize, asked: u64) -> Option<usize> {
-        let passed = self.records[lead].passed?;
-        (asked <= passed.asked && self.gathering.may_have_shared(asked)).then_some(passed.rescuer)
+    /// Whether the lead has had a much younger envelope ordered before this one. An honest lane keeps its order.
+    pub(super) fn has_passed(&self, lead: &Attempt, block: Ordered) -> bool {
+        let (began, height) = self.records[lead.validator].youngest_delivered;
+        began >= lead.began + REACH_MS && height < block.height
     }
 
-    /// Whether standbys have lately been needed, and an envelope that was sent after that time has its result.
-    pub(super) fn is_rescuing_since(&self, sent: u64, now: u64) -> bool {
-        self.gathering.is_alert(now) && self.rounds.youngest_result() > sent
+    /// The lead has sat on an envelope, which these standbys may have rescued.
+    pub(super) fn convict(&mut self, lead: &Attempt, rescuers: &[Attempt], now: u64) {
+        let Attempt { validator, began, .. } = *lead;
+        let has_died = self.is_silent(validator) && self.accuser_of(lead).is_none();
+        self.blame(validator, if has_died { Fault::Failed } else { Fault::Overtaken }, began, now);
+        rescuers.iter().for_each(|it| self.records[it.validator].standing.bear_out());
+    }
+
+    /// A result shows that the lead did not sit on an envelope which these standbys claim to have rescued.
+    pub(super) fn acquit(&mut self, lead: &Attempt, rescuers: &[Attempt]) {
+        rescuers.iter().for_each(|it| self.records[lead.validator].standing.acquit(it.validator));
     }
 
     /// Who has closed its window by a refusal, and with which.
@@ -363,9 +345,6 @@ impl Directory {
 
     /// Chooses a lead for an envelope of `bytes`, which counts against it until it is released. The
     /// lead must have room for the envelopes that are `ahead` in the line too, unless those leave it unclaimed.
-    ///
-    /// Every validator near a member may sit on envelopes, and each would take seconds to be found out.
-    /// So a wary client keeps to those that have delivered, and draws any other by the `lot`.
     pub(super) fn lead(
         &mut self,
         Terms { bytes, lot, keeps_order, .. }: Terms,
@@ -373,7 +352,10 @@ impl Directory {
         now: u64,
         eligible: impl Fn(usize) -> bool,
     ) -> Option<usize> {
-        let validators = self.len();
+        if self.wariness.lot.is_none() {
+            self.wariness.lot = Some(!lot);
+            self.sort();
+        }
         if ahead == 0 {
             self.first_looked = now;
         }
@@ -383,37 +365,41 @@ impl Directory {
             let ahead = if record.window.as_ref().is_some_and(is_unclaimed) { 0 } else { ahead };
             record.room(now) > ahead && eligible(lead)
         };
-        let mut candidates = self.nearest_first.iter().copied().filter(can_lead);
-        let reputable = candidates.clone().filter(|&lead| !self.is_avoided(lead, now));
-        let is_trusted = |&lead: &usize| {
-            let record = &self.records[lead];
-            record.envelopes < record.trust
-                && (keeps_order || record.burden.has_room(validators, now))
+        let candidates = self.leads_in_order(now).iter().copied().filter(can_lead);
+        let reputable = candidates.clone().filter(|&lead| self.is_reputable(lead, now));
+        let is_ready = |&lead: &usize| {
+            let Record { standing, envelopes, burden, .. } = &self.records[lead];
+            (!standing.is_on_probation() || *envelopes == 0)
+                && (keeps_order || burden.has_room(now))
         };
-        let trusted = reputable.clone().filter(is_trusted);
-        let is_safe =
-            |&lead: &usize| !self.is_wary || lead == self.home || self.records[lead].has_delivered;
-        let mut safe = trusted.clone().filter(is_safe);
+        let mut ready = reputable.clone().filter(is_ready);
         let weight = |&lead: &usize| self.records[lead].burden.weight(now);
-        let lead = (if self.is_burst(now) && !keeps_order {
-            safe.min_by_key(weight)
-        } else {
-            safe.next()
-        })
-        .or_else(|| draw(lot, trusted))
-        .or_else(|| reputable.min_by_key(weight))
-        .or_else(|| candidates.next())?;
+        let suspicion = |&lead: &usize| self.records[lead].standing.last_sitting_ms();
+        let spreads = !keeps_order && self.is_burst(now);
+        let lead = (if spreads { ready.min_by_key(weight) } else { ready.next() })
+            .or_else(|| reputable.min_by_key(weight))
+            .or_else(|| candidates.min_by_key(suspicion))?;
+        let rate = burden::rate(&self.pace, self.len(), now);
         let record = &mut self.records[lead];
         record.send(now);
         record.envelopes += 1;
-        record.burden.add(bytes, validators, now);
+        record.burden.add(bytes, rate, now);
         Some(lead)
+    }
+
+    fn leads_in_order(&self, now: u64) -> &[usize] {
+        self.wariness.order(now).unwrap_or(&self.nearest_first)
+    }
+
+    fn is_reputable(&self, lead: usize, now: u64) -> bool {
+        !self.is_avoided(lead, now) && !self.records[lead].standing.is_paused(now)
     }
 
     /// Whether the client sends more than its first choice has room for, so that every uplink should help.
     pub(super) fn is_burst(&self, now: u64) -> bool {
-        let first = self.nearest_first.iter().find(|&&lead| !self.is_avoided(lead, now));
-        first.is_some_and(|&first| !self.records[first].burden.has_room(self.len(), now))
+        let is_fit = |&lead: &usize| self.is_reputable(lead, now) && !self.is_silent(lead);
+        let first = self.leads_in_order(now).iter().copied().find(is_fit);
+        first.is_some_and(|first| !self.records[first].burden.has_room(now))
     }
 
     pub(super) fn release(&mut self, lead: usize, bytes: u64) {
@@ -421,40 +407,42 @@ impl Directory {
         self.records[lead].burden.remove(bytes);
     }
 
-    /// The validator has led an envelope, which it was given at `asked`, without a fault.
-    ///
-    /// A bad minute on the network makes an honest home look like a liar, so its first success restores it
-    /// whole. A lying one could earn that much in seconds anyway, and its next penalty is twice as long.
-    pub(super) fn credit(&mut self, lead: usize, bytes: u64, asked: u64, now: u64) {
-        let record = &mut self.records[lead];
+    /// The validator has led an envelope without a fault.
+    pub(super) fn credit(&mut self, lead: &Attempt, bytes: u64, block: Ordered, now: u64) {
+        let record = &mut self.records[lead.validator];
+        record.youngest_delivered = record.youngest_delivered.max((lead.began, block.height));
         record.burden.delivered(bytes, now);
-        if asked >= record.avoided_until {
-            record.trust = if lead == self.home { HOME_TRUST } else { record.trust + 1 };
-            record.has_delivered = true;
-        }
+        record.standing.credit(lead.began);
     }
 
-    /// Draws a standby from all validators, since all those near a member may be liars. One whose
-    /// window is closed is not replaced: if it is overloaded, then so are the others.
+    /// Draws from all validators, since all those near a member may be liars. Those that have sat are among them,
+    /// for a client that has been led to blame many honest ones would otherwise have only liars left.
+    pub(super) fn draw(
+        &self,
+        lot: u64,
+        now: u64,
+        eligible: impl Fn(usize) -> bool,
+    ) -> Option<usize> {
+        let is_there = |&validator: &usize| !self.is_silent(validator) && eligible(validator);
+        let candidates = self.nearest_first.iter().copied().filter(is_there);
+        let working = candidates.clone().filter(|&it| !self.records[it].standing.has_failed(now));
+        pick(lot, working).or_else(|| pick(lot, candidates))
+    }
+
+    /// One whose window is closed is not replaced: if it is overloaded, then so are the others.
     pub(super) fn standby(
         &mut self,
         lot: u64,
         now: u64,
         eligible: impl Fn(usize) -> bool,
     ) -> Option<usize> {
-        let can_hold = |&standby: &usize| !self.is_silent(standby) && eligible(standby);
-        let mut candidates = self.nearest_first.iter().copied().filter(can_hold);
-        let reputable = candidates.clone().filter(|&standby| !self.is_avoided(standby, now));
-        let standby = draw(lot, reputable).or_else(|| candidates.next())?;
-        if self.is_closed(standby, now) {
+        let standby = self.draw(lot, now, eligible)?;
+        let record = &mut self.records[standby];
+        if record.window.as_ref().is_some_and(|window| window.room(now) == 0) {
             return None;
         }
-        self.records[standby].send(now);
+        record.send(now);
         Some(standby)
-    }
-
-    pub(super) fn is_closed(&self, validator: usize, now: u64) -> bool {
-        self.records[validator].window.as_ref().is_some_and(|window| window.room(now) == 0)
     }
 
     pub(super) fn next_number(&mut self) -> u64 {
@@ -519,12 +507,13 @@ impl Directory {
     }
 
     fn sort(&mut self) {
-        let Self { nearest_first, records, home, .. } = self;
+        let Self { nearest_first, records, home, wariness, .. } = self;
         nearest_first.sort_by_key(|&place| (place != *home, records[place].round_trip_ms, place));
+        wariness.draw(nearest_first, |place| records[place].standing.last_sitting_ms());
     }
 }
 
-fn draw(lot: u64, mut validators: impl Iterator<Item = usize> + Clone) -> Option<usize> {
+fn pick(lot: u64, mut validators: impl Iterator<Item = usize> + Clone) -> Option<usize> {
     let place = lot.checked_rem(validators.clone().count() as u64)?;
     validators.nth(place as usize)
 }

@@ -9,8 +9,17 @@ use tallyrun_protocol::timing::RETRY_PAUSE_MS;
 const RESULTS_PER_ROUND: u64 = 8;
 /// A client can save up for the envelopes of a second or two.
 const MOST_ROUNDS: u64 = 64;
+/// A client may meet so many lying leads in a row.
+const MOST_MOVES: u64 = 5;
 /// A rescue takes about this much longer than an envelope that needs none.
 const PASSED_MS: u64 = 1_000;
+
+/// Why a lead's envelopes are taken from it. False words must leave something for when a result shows the lie.
+#[derive(Clone, Copy)]
+pub(super) enum Grounds {
+    Word,
+    Result,
+}
 
 #[derive(Default)]
 pub(super) struct Rounds {
@@ -18,6 +27,9 @@ pub(super) struct Rounds {
     /// In a slow chain all envelopes are late, and would use up the rounds that a few really need. So those that
     /// were passed have a budget of their own. It must end too: on full lines some lanes always pass others.
     for_passed: Budget,
+    /// The same for taking all its envelopes from a lead at once.
+    for_words: Budget,
+    for_convictions: Budget,
     /// When a late envelope last had a round.
     last: u64,
     /// When the youngest envelope that has a result was sent.
@@ -47,7 +59,12 @@ impl Rounds {
 
     pub(super) fn count_result(&mut self, sent: u64) {
         self.youngest_result = self.youngest_result.max(sent);
-        for budget in [&mut self.for_late, &mut self.for_passed] {
+        for budget in [
+            &mut self.for_late,
+            &mut self.for_passed,
+            &mut self.for_words,
+            &mut self.for_convictions,
+        ] {
             budget.owed_results = budget.owed_results.saturating_sub(1);
         }
     }
@@ -57,6 +74,20 @@ impl Rounds {
         let pays = self.youngest_result >= last_round + PASSED_MS && self.for_passed.has_a_round();
         if pays {
             self.for_passed.spend();
+        }
+        pays
+    }
+
+    /// Whether a lead's envelopes can all be given to another.
+    pub(super) fn pay_for_move(&mut self, grounds: Grounds, envelopes: u64) -> bool {
+        let budget = match grounds {
+            Grounds::Word => &mut self.for_words,
+            Grounds::Result => &mut self.for_convictions,
+        };
+        let price = envelopes * RESULTS_PER_ROUND;
+        let pays = budget.owed_results + price <= MOST_MOVES * price;
+        if pays {
+            budget.owed_results += price;
         }
         pays
     }

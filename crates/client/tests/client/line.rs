@@ -2,14 +2,18 @@
 
 use std::collections::VecDeque;
 
-use tallyrun_client::policy::{Attempt, Delivery, Directory, Period, Reply, Role, Terms};
+use tallyrun_client::policy::{Attempt, Delivery, Directory, Ordered, Period, Reply, Role, Terms};
 use tallyrun_protocol::{
-    Content, Digest, Entry, Envelope, Instruction, PartyId, Timestamp, Transaction,
+    Content, Digest, Entry, Envelope, Height, Instruction, PartyId, Timestamp, Transaction,
     api::{Code, Problem},
     development,
 };
 
 use crate::endings::sale;
+
+fn block_at(at: u64) -> Ordered {
+    Ordered { at, height: Height(1), work: 0 }
+}
 
 /// Its caller cannot give it up, since it may have been taken. If each call began at the back of the
 /// line, patience could end it before it had reached the front, and it would expire while younger ones settle.
@@ -68,7 +72,7 @@ impl Member {
         let refusal = Problem { code: Code::Backlog, message: String::new(), retry_after_ms };
         old.replied(&mut member.0, attempt, Reply::Refused(refusal), signed);
         if chain_moves {
-            earlier.certified(&mut member.0, 0, 11_000);
+            earlier.certified(&mut member.0, block_at(0), 11_000);
         }
         assert!(!member.sends(&mut old, 11_990));
         assert_eq!(old.deadline(), 12_000);
@@ -118,7 +122,7 @@ fn one_that_would_expire_in_a_lane_lets_a_younger_one_go_first_unless_the_chain_
             Problem { code: Code::Backlog, message: String::new(), retry_after_ms: Some(28_000) };
         old.replied(&mut directory, attempt, Reply::Refused(refusal), 0);
         if chain_moves {
-            earlier.certified(&mut directory, 0, 27_000);
+            earlier.certified(&mut directory, block_at(0), 27_000);
         }
         assert!(old.poll(&mut directory, 27_500).is_empty());
         assert!(young.poll(&mut directory, 27_500).is_empty());
@@ -144,7 +148,7 @@ fn one_quick_result_does_not_get_every_older_envelope_a_second_lead() {
         delivery
     };
     let mut slow = Vec::from_iter((0..500).map(|_| send(0)));
-    send(1_000).certified(&mut directory, 1_300, 1_900);
+    send(1_000).certified(&mut directory, block_at(1_300), 1_900);
     let attempts = slow.iter_mut().flat_map(|delivery| delivery.poll(&mut directory, 2_000));
     assert_eq!(attempts.filter(|attempt| attempt.role == Role::Lead).count(), 64);
 }

@@ -5,9 +5,11 @@ use std::{
     ops::RangeFrom,
 };
 
-use tallyrun_client::policy::{Attempt, Delivery, Directory, Fault, Inquest, Reply, Role, Terms};
+use tallyrun_client::policy::{
+    Attempt, Delivery, Directory, Fault, Inquest, Ordered, Reply, Role, Terms,
+};
 use tallyrun_protocol::{
-    Digest, Epoch, ExpiryStatement, Signature, Timestamp, ValidatorId, api::Problem,
+    Digest, Epoch, ExpiryStatement, Height, Signature, Timestamp, ValidatorId, api::Problem,
 };
 
 struct Replay {
@@ -23,6 +25,16 @@ struct Replay {
 
 fn number(word: &str) -> u64 {
     word.parse().unwrap()
+}
+
+fn ordered(words: &[&str]) -> Ordered {
+    let (at, usual) = (number(words[0]), number(words[0]) / 200);
+    match words[1..] {
+        [] => Ordered { at, height: Height(usual), work: 0 },
+        ["height", height] => Ordered { at, height: Height(number(height)), work: 0 },
+        ["work", work] => Ordered { at, height: Height(usual), work: number(work) },
+        _ => panic!("{words:?} is no block"),
+    }
 }
 
 fn name_of(attempt: &Attempt) -> String {
@@ -48,7 +60,14 @@ impl Replay {
 
     fn begin(&mut self, bytes: u64, gives_up: u64, now: u64) -> Delivery {
         let (max_faulty, lot) = (self.max_faulty, self.lots.next().unwrap());
-        let terms = Terms { bytes, max_faulty, expires: 60_000, gives_up, lot, keeps_order: false };
+        let terms = Terms {
+            bytes,
+            max_faulty,
+            expires: now / 60_000 * 60_000 + 60_000,
+            gives_up,
+            lot,
+            keeps_order: false,
+        };
         Delivery::new(terms, &mut self.directory, now)
     }
 
@@ -65,11 +84,13 @@ impl Replay {
                 self.named.insert(name.into(), (delivery, Vec::new()));
                 self.poll(name, None, now)
             }
-            ["lots", count] => {
-                let fresh = self.lots.by_ref().take(number(count) as usize);
-                BTreeSet::from_iter(fresh.map(|lot| self.directory.gather(lot, now).1))
-                    .len()
-                    .to_string()
+            ["trip", validator, ms] => {
+                self.directory.measure(number(validator) as usize, number(ms));
+                String::new()
+            }
+            ["gather"] => {
+                let (leaves, _) = self.directory.gather(0, now);
+                leaves.to_string()
             }
             ["tick", name] => self.poll(name, None, now),
             ["reply", name, role, validator, ref answer @ ..] => {
@@ -102,9 +123,9 @@ impl Replay {
                 self.finding()
             }
             ["deadline", name] => self.verdict(name, now),
-            ["certified", name, ordered] => {
+            ["certified", name, ref block @ ..] => {
                 let (delivery, _) = self.named.remove(name).unwrap();
-                self.settle(vec![delivery], number(ordered), now)
+                self.settle(vec![delivery], ordered(block), now)
             }
             ["leads", count, bytes] => {
                 let leads = (0..number(count)).map(|_| {
@@ -147,19 +168,16 @@ impl Replay {
             ["fault", validator] => {
                 let validator = number(validator) as usize;
                 self.directory.blame(validator, Fault::Failed, now, now);
-                let mut waits = (0..).step_by(1_000);
-                waits
-                    .find(|ms| !self.directory.is_avoided(validator, now + ms))
-                    .unwrap()
-                    .to_string()
+                self.avoided_ms(validator, now).to_string()
             }
+            ["avoided", validator] => self.avoided_ms(number(validator) as usize, now).to_string(),
             ["rounds"] => {
                 let polls = self.unnamed.iter_mut().map(|it| it.poll(&mut self.directory, now));
                 polls.filter(|begun| !begun.is_empty()).count().to_string()
             }
-            ["settle", ordered] => {
+            ["settle", ref block @ ..] => {
                 let unnamed = std::mem::take(&mut self.unnamed);
-                self.settle(unnamed, number(ordered), now)
+                self.settle(unnamed, ordered(block), now)
             }
             _ => panic!("{command:?} is no command"),
         }
@@ -179,6 +197,10 @@ impl Replay {
         Vec::from_iter(requests.iter().map(show)).join(", ")
     }
 
+    fn avoided_ms(&self, validator: usize, now: u64) -> u64 {
+        (0..).step_by(1_000).find(|ms| !self.directory.is_avoided(validator, now + ms)).unwrap()
+    }
+
     fn finding(&self) -> String {
         let proof = self.inquest.proof(self.epoch, self.validators - self.max_faulty);
         proof.map_or("", |_| "expired").into()
@@ -192,9 +214,9 @@ impl Replay {
         })
     }
 
-    fn settle(&mut self, deliveries: Vec<Delivery>, ordered: u64, now: u64) -> String {
+    fn settle(&mut self, deliveries: Vec<Delivery>, block: Ordered, now: u64) -> String {
         for mut delivery in deliveries {
-            delivery.certified(&mut self.directory, ordered, now);
+            delivery.certified(&mut self.directory, block, now);
             delivery.close(&mut self.directory);
         }
         let avoided = (0..self.validators).filter(|&it| self.directory.is_avoided(it, now));
