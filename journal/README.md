@@ -98,6 +98,7 @@ All other decisions follow, by subject. [The bugs](bugs/README.md) have an index
 | [A whole day of instructions](whole-day.md) | An instruction can wait for a day but must be sent soon, so one that has ended is soon forgotten. |
 | [Matched trades in an overload](matched-overload.md) | Shares follow the counterparties, and all clients skip their lines at the same moments. |
 | [Flat instructions](flat-instructions.md) | Arrays take the place of B-trees under the same roots, and a settled trade's terms are stored once. |
+| [Larger blocks](larger-blocks.md) | Protocol 3 allows 16 MiB, but only a network that chooses them pays for them in its followers' memory. |
 | [Deltas](deltas.md) | Changed holdings are sealed every few seconds, and a state is loaded and served by patching each chunk. |
 | [Obligations](obligations.md) | A dated trade is a debt that one transaction settles in sets, and two rounds of attacks gave the rules their shape. |
 | [Cover](cover.md) | The ledger checks one number for each line, at the creditor's own prices, when a trade enters and when a gain leaves. |

@@ -11,7 +11,7 @@ import sys
 import time
 import urllib.request
 from collections.abc import Iterator
-from dataclasses import replace
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import pytest
@@ -24,18 +24,36 @@ from known_issue import KnownIssue
 from retired_quorum import certify
 from tallyrun._codec import U64, decode_as, encode
 from tallyrun._hashing import tree_root
-from tallyrun._limits import MAX_BLOCK_BYTES, MAX_NOTICE_ITEMS, MAX_PAGE_BYTES, MAX_TRANSACTIONS
+from tallyrun._limits import MAX_NOTICE_ITEMS, MAX_TRANSACTIONS
 from tallyrun.envelope import id_of
 from tallyrun.proofs import CheckpointProof, EnvelopeResult
 
 PER_ENVELOPE = 8_000
-MEMORY_MIB = 512
-MAX_ENDINGS, MAX_BYTES_WITHOUT_EVENTS = 278_528, 54_198_272
 # What a JVM chooses in a container of that memory and two cores.
 SMALL_JVM = ["-Xmx128m", "-XX:+UseSerialGC", "-XX:ActiveProcessorCount=2"]
 # The heap that it chooses on a machine of 128 GiB. This collector grows alike in every run.
 LARGE_JVM = ["-XX:MaxRAM=128g", "-XX:+UseSerialGC"]
 PROGRAMS = Path(readers.__file__).parent
+
+
+@dataclass(frozen=True)
+class Limits:
+    """What one block can hold in a network, and the memory that its followers are promised."""
+
+    transactions: int
+    endings: int
+    notice_items: int
+    block_bytes: int
+    bytes_without_events: int
+    memory_mib: int
+
+    @property
+    def page_bytes(self) -> int:
+        return (4 << 20) + self.block_bytes + (128 << 10)
+
+
+USUAL = Limits(524_288, 278_528, 294_912, 65_568_768, 54_198_272, 512)
+LARGE = Limits(MAX_TRANSACTIONS, 540_672, MAX_NOTICE_ITEMS, 122_847_232, 105_208_410, 1_024)
 
 
 @pytest.fixture
@@ -85,7 +103,8 @@ class LargestBlocks:
     Each is a little more than the rules allow, as its envelopes' own work is not counted.
     """
 
-    def __init__(self, network: Devnet, length: int) -> None:
+    def __init__(self, network: Devnet, length: int, limits: Limits) -> None:
+        self.limits = limits
         self._network_id = network.genesis.network
         self.pages: dict[int, bytes] = {}
         self.transactions = self.endings = 0
@@ -100,7 +119,7 @@ class LargestBlocks:
             proof = CheckpointProof((), certify(network.genesis, checkpoint, range(1)))
             self.pages[height] = b"\1" + encode(replace(block, proof=proof))
             checkpoint = replace(checkpoint, previous=checkpoint.id)
-        most_bytes = MAX_BLOCK_BYTES if length > 2 else MAX_BYTES_WITHOUT_EVENTS
+        most_bytes = limits.block_bytes if length > 2 else limits.bytes_without_events
         assert max(map(len, self.pages.values())) > 0.95 * most_bytes
 
     def envelope(self, entries: list[bytes]) -> bytes:
@@ -109,7 +128,7 @@ class LargestBlocks:
         return head + encode(len(entries), U64) + b"".join(entries) + b"\1" + bytes(64)
 
     def _of_payments(self, _: int) -> t.CertifiedBlock:
-        payments = [entry(t.Transfer(2**31, 2**31 + 1, t.CASH, 1))] * MAX_TRANSACTIONS
+        payments = [entry(t.Transfer(2**31, 2**31 + 1, t.CASH, 1))] * self.limits.transactions
         return self._block(payments, t.Outcome.UNKNOWN_ACCOUNT, ())
 
     def _of_instructions(self, height: int) -> t.CertifiedBlock:
@@ -121,16 +140,18 @@ class LargestBlocks:
         ended = t.Instruction(2**31, t.Side.DELIVER, *terms)
         long = encode(t.Ending(ended, "r" * 35, t.Cancelled(2**17)))
         ids = (b"%08d%08d" % (height, nth) for nth in itertools.count())
-        pending = [short.replace(b"#" * 16, next(ids)) for _ in range(MAX_TRANSACTIONS // 4)]
+        pending = [
+            short.replace(b"#" * 16, next(ids)) for _ in range(self.limits.transactions // 4)
+        ]
         # A notice for each ending takes the most room.
         notices = tuple(
             encode(2**31, U64)
             + encode(most - nth, U64)
             + b"\1"
             + long.replace(b"#" * 16, next(ids))
-            for nth in range(MAX_ENDINGS)
+            for nth in range(self.limits.endings)
         )
-        self.endings += MAX_ENDINGS
+        self.endings += self.limits.endings
         return self._block(pending, t.Outcome.PENDING, notices)
 
     def _of_events(self, height: int) -> t.CertifiedBlock:
@@ -150,10 +171,12 @@ class LargestBlocks:
             + encode(most - nth, U64)
             + b"\0\1"
             + events[nth < turns].replace(b"#" * 16, b"%08d%08d" % (height, nth))
-            for nth in range(MAX_NOTICE_ITEMS)
+            for nth in range(self.limits.notice_items)
         )
         refused = entry(t.Instruction(0, t.Side.DELIVER, 0, 1, 1, 1, 1, "-" * 44, 2**42))
-        return self._block([refused] * (MAX_TRANSACTIONS // 4), t.Outcome.UNAUTHORIZED, notices)
+        return self._block(
+            [refused] * (self.limits.transactions // 4), t.Outcome.UNAUTHORIZED, notices
+        )
 
     def _block(self, entries: list[bytes], outcome: t.Outcome, notices: tuple) -> t.CertifiedBlock:
         work = len(entries[0]) + (16 if notices else 0)
@@ -174,24 +197,33 @@ def entry(transaction: t.Transaction) -> bytes:
 def false_pages(chain: LargestBlocks) -> dict[str, bytes]:
     """Each is as long as a page may be, of what takes the most memory for its bytes."""
     [true] = decode_as(tuple[t.CertifiedBlock, ...], chain.pages[1])
-    room, junk = MAX_PAGE_BYTES - (1 << 20), chain.envelope([entry(t.Freeze(0))] * 65_000)
+    room, junk = chain.limits.page_bytes - (1 << 20), chain.envelope([entry(t.Freeze(0))] * 65_000)
     count = room // len(junk)
     claims = (encode(EnvelopeResult(id_of(junk), 0, (), (), ())),) * count
     numbers = bytes(34) + encode(700_000, U64) + bytes(700_001)
     blocks = {
         "tiny-transactions": t.CertifiedBlock(claims, (), (junk,) * count, true.proof),
-        "empty-notices": t.CertifiedBlock((), (bytes(4),) * MAX_NOTICE_ITEMS, (), true.proof),
+        "empty-notices": t.CertifiedBlock(
+            (), (bytes(4),) * MAX_NOTICE_ITEMS, (), true.proof
+        ),
         "created-ids": t.CertifiedBlock((numbers,) * (room // len(numbers)), (), (), true.proof),
     }
     stalls = {f"stall-{nth}": Unfinished(room) for nth in range(4)}
+    # A network with the usual blocks must hang up on these.
+    stalls |= {f"long-{nth}": Unfinished(LARGE.page_bytes - (1 << 20)) for nth in range(3)}
     return stalls | {name: b"\1" + encode(block) for name, block in blocks.items()}
 
 
-@pytest.fixture(scope="module")
+@pytest.fixture(scope="module", params=[USUAL, LARGE], ids=["usual", "large"])
 def largest(request, tmp_path_factory):
+    limits, full_size = request.param, request.config.getoption("--full-size")
     options = ["--validators", "1", "--accounts", "100"]
+    if limits is LARGE:
+        if not full_size:
+            pytest.skip("large blocks take minutes, so they need --full-size")
+        options.append("--large-blocks")
     with Devnet(tmp_path_factory.mktemp("largest"), *options) as network:
-        chain = LargestBlocks(network, 6 if request.config.getoption("--full-size") else 2)
+        chain = LargestBlocks(network, 6 if full_size else 2, limits)
     return network.folder, chain, false_pages(chain)
 
 
@@ -220,7 +252,7 @@ def beside_liars(largest, tmp_path) -> Iterator[Path]:
 
 @contextlib.contextmanager
 def within_its_memory(
-    *command: object, otherwise: type[Exception] = AssertionError, **options: object
+    limits: Limits, *command: object, otherwise: type[Exception] = AssertionError, **options: object
 ) -> Iterator[subprocess.Popen]:
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
     with subprocess.Popen([str(word) for word in command], **pipes, **options) as process:
@@ -231,7 +263,7 @@ def within_its_memory(
             process.kill()
     peak_mib = int(re.search(r"VmHWM:\s*(\d+) kB", status)[1]) >> 10
     print(f"it took {peak_mib} MiB")
-    if peak_mib >= MEMORY_MIB:
+    if peak_mib >= limits.memory_mib:
         raise otherwise(f"it took {peak_mib} MiB")
 
 
@@ -241,7 +273,7 @@ def test_the_export_passes_the_largest_blocks_beside_liars(largest, beside_liars
         ask = functools.partial(readers.ask, database := postgres.create())
         export = [TALLYRUN, "export", "--postgres", database, "--network", beside_liars]
         subprocess.run([*export, "--until", "0"], env=environment, check=True)
-        with within_its_memory(*export, env=environment) as exporter:
+        with within_its_memory(chain.limits, *export, env=environment) as exporter:
             deadline = time.monotonic() + len(chain.pages) * 2 * PATIENCE
             while int(ask("SELECT height FROM progress")) < len(chain.pages):
                 assert exporter.poll() is None and time.monotonic() < deadline
@@ -263,14 +295,16 @@ def test_a_follower_passes_the_largest_blocks_beside_liars(largest, beside_liars
     chain, command = largest[1], [sys.executable, PROGRAMS / "follow.py"]
     if sdk == "java":
         command = java_follower(beside_liars, SMALL_JVM)
-    with within_its_memory(*command, beside_liars, len(chain.pages)) as follower:
+    with within_its_memory(chain.limits, *command, beside_liars, len(chain.pages)) as follower:
         assert follower.stdout.readline().split() == [str(chain.transactions), str(chain.endings)]
 
 
 @pytest.mark.xfail(strict=True, raises=KnownIssue, reason="K18")
 def test_a_java_follower_keeps_within_its_memory_without_a_limit_on_the_heap(largest, beside_liars):
     chain, command = largest[1], java_follower(beside_liars, LARGE_JVM)
+    if chain.limits is LARGE:
+        pytest.skip("the usual blocks show it")
     with within_its_memory(
-        *command, beside_liars, len(chain.pages), otherwise=KnownIssue
+        chain.limits, *command, beside_liars, len(chain.pages), otherwise=KnownIssue
     ) as follower:
         assert follower.stdout.readline().split() == [str(chain.transactions), str(chain.endings)]

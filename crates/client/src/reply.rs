@@ -39,6 +39,11 @@ pub(crate) fn decode_notices(body: Bytes) -> Decoded<Vec<CertifiedNotice>> {
 pub(crate) trait Reply {
     const MAX_BYTES: usize = MAX_ANSWER_BYTES;
 
+    /// How long it may be in a network with these epochs.
+    fn max_bytes(_: &Verifier) -> usize {
+        Self::MAX_BYTES
+    }
+
     /// Whether such an answer can rest on an epoch's signatures.
     const IS_SIGNED: bool = true;
 

@@ -53,6 +53,7 @@ fn main() -> ExitCode {
         validators: 100,
         accounts: 1_000,
         protocol: RELEASED_PROTOCOL,
+        large_blocks: false,
         delays: DelayProfile::None,
         first_port: None,
     };

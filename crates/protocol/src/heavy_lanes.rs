@@ -19,8 +19,8 @@ use crate::{BatchBody, BlockBody, Height, Parameters, StateCertificate, timing::
 /// While it does, heavy work may be this many times the light work more than even lanes would make it.
 /// That is about how uneven a market is in which the k-th member sends a k-th of what the first does.
 const UNEVENNESS: u64 = 3;
-/// The fixed amount is one part in so many of [`Parameters::max_uncertified_work`], and has
-/// room for any batch.
+/// The fixed amount is one part in so many of [`Parameters::max_uncertified_work`], and has room for any
+/// batch. The parts are twice as many where blocks can be twice as large, and so twice as much uncertified.
 const FIXED_PARTS: u64 = 128;
 /// However old the certificate, so many fixed amounts may be uncertified. Something other than work
 /// can delay certificates, and where links are quick, even a short delay lasts many blocks.
@@ -42,8 +42,10 @@ impl HeavyLimit {
     ) -> Self {
         let certified = certificate.map(|certificate| &certificate.checkpoint);
         let (height, work) = certified.map_or((Height(0), 0), |state| (state.height, state.work));
+        let parts =
+            FIXED_PARTS * parameters.max_block_work.div_ceil(Parameters::SMALL_BLOCK_WORK).max(1);
         Self {
-            fixed: (parameters.max_uncertified_work / FIXED_PARTS).max(BatchBody::MAX_WORK),
+            fixed: (parameters.max_uncertified_work / parts).max(BatchBody::MAX_WORK),
             late_blocks: (parent.height + 1).since(height).saturating_sub(PROMPT_BLOCKS),
             uncertified_work: parent.work.saturating_sub(work),
         }
@@ -73,6 +75,9 @@ impl HeavyLimit {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{
+        Committee, Timestamp, development, lane_limits::first_credit, validity::genesis_block,
+    };
 
     const MIB: u64 = 1 << 20;
 
@@ -87,6 +92,17 @@ mod tests {
             ordered += limit(age.saturating_sub(PROMPT_BLOCKS), ordered).beside(0);
         }
         assert!(ordered < 5 * MIB);
+    }
+
+    #[test]
+    fn larger_blocks_give_liars_no_larger_fixed_amount_and_no_more_first_credit() {
+        let genesis = development::genesis(1, 0, Timestamp(0));
+        let parent = genesis_block(&genesis, &Committee::new(&genesis).unwrap());
+        let [small, large] = [Parameters::for_validators(10), Parameters::with_large_blocks(10)]
+            .map(|parameters| {
+                (HeavyLimit::new(&parameters, &parent, None).fixed, first_credit(&parameters, 10))
+            });
+        assert_eq!(small, large);
     }
 
     #[test]

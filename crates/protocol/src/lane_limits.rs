@@ -15,7 +15,7 @@ use crate::{BatchBody, Envelope, Parameters, Tip, ValidatorId};
 /// Work that is paid for raises its lane's limit this many times over. A lane can therefore treble its
 /// rate with each result, and keeps its credit even if liars order two in three of its envelopes first.
 pub const EARNED_PER_PAID: u64 = 3;
-/// At first the lanes together have credit for this many full blocks, which is about how many are
+/// At first the lanes together have credit for this many [small](Parameters::SMALL_BLOCK_WORK) blocks, which is about how many are
 /// ordered before the first of them has raised a limit.
 const FIRST_BLOCKS: u64 = 4;
 /// A lane that has used up its credit has the first amount again after this long.
@@ -75,7 +75,8 @@ fn most_credit(parameters: &Parameters, first: u64) -> u64 {
 
 /// It is enough for any one envelope, although an honest author lets no party have more than half.
 pub fn first_credit(parameters: &Parameters, lanes: usize) -> u64 {
-    let share = FIRST_BLOCKS * parameters.max_block_work / lanes.max(1) as u64;
+    let block = parameters.max_block_work.min(Parameters::SMALL_BLOCK_WORK);
+    let share = FIRST_BLOCKS * block / lanes.max(1) as u64;
     share.max(2 * (Envelope::MAX_BYTES as u64 + 2 * BatchBody::BASE_WORK))
 }
 

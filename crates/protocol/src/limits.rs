@@ -34,8 +34,11 @@ impl BatchBody {
 
 impl Parameters {
     /// Every validator and every follower must be able to hold a block with its results. This is still
-    /// room for 400,000 trades.
-    pub const MAX_BLOCK_WORK: u64 = 8 << 20;
+    /// room for 800,000 trades.
+    pub const MAX_BLOCK_WORK: u64 = 16 << 20;
+    /// The most before protocol 3, and the default. What liars can order without paying, or beyond the honest lanes' share, is
+    /// counted in blocks of this size, so that larger ones give them nothing.
+    pub const SMALL_BLOCK_WORK: u64 = 8 << 20;
     /// Beyond this a validator could not hold a lane in memory.
     pub const MAX_LANE_WORK: u64 = 1 << 30;
 }
@@ -139,7 +142,7 @@ impl EpochRecord {
 const _: () = {
     // The largest envelope fits in a batch, and the largest batch in some block.
     assert!(BatchBody::BASE_WORK + Envelope::MAX_WORK <= BatchBody::MAX_WORK);
-    assert!(BatchBody::MAX_WORK <= Parameters::MAX_BLOCK_WORK);
+    assert!(BatchBody::MAX_WORK <= Parameters::SMALL_BLOCK_WORK);
     // The most signers, each with a key and a signature, leave room for transactions.
     assert!(Envelope::MAX_SIGNERS * (32 + 64) < Envelope::MAX_BYTES / 2);
     // Every validator has an id, and a whole unit of every asset is a quantity.

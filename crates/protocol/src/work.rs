@@ -160,15 +160,19 @@ impl CertifiedBlock {
     pub const MAX_TRANSACTIONS: usize = (Parameters::MAX_BLOCK_WORK / PAYMENT) as usize;
     /// Endings and events together.
     pub const MAX_NOTICE_ITEMS: usize = Self::max_notice_items(Parameters::MAX_BLOCK_WORK) as usize;
-    /// The canonical bytes of its envelopes, results and notices together. The proof comes on top.
+    pub const MAX_BYTES: usize = Self::max_bytes(Parameters::MAX_BLOCK_WORK);
+
+    /// The canonical bytes of the envelopes, results and notices of a block with this much work. The proof
+    /// comes on top.
     ///
     /// Envelopes take no more than their work. Beside them, nothing takes as much room for its work as an
     /// instruction, with a byte for its outcome and two endings. The events of the block's end take no work.
-    pub const MAX_BYTES: usize = (Parameters::MAX_BLOCK_WORK
-        + Parameters::MAX_BLOCK_WORK / INSTRUCTION
-        + Self::max_endings(Parameters::MAX_BLOCK_WORK) * Notice::MAX_BYTES_PER_ENDING
-        + 2 * Obligation::TURNS_PER_BLOCK as u64 * Notice::MAX_BYTES_PER_EVENT)
-        as usize;
+    pub const fn max_bytes(work: u64) -> usize {
+        (work
+            + work / INSTRUCTION
+            + Self::max_endings(work) * Notice::MAX_BYTES_PER_ENDING
+            + 2 * Obligation::TURNS_PER_BLOCK as u64 * Notice::MAX_BYTES_PER_EVENT) as usize
+    }
 
     /// The most endings and events in a block with this much work.
     pub const fn max_notice_items(work: u64) -> u64 {

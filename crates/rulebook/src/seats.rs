@@ -167,9 +167,10 @@ impl Seats {
                 set_status(&mut next, validator, &[Voting, Observing], Vacant)?;
             }
             &Reconfiguration::SetParameters { parameters } => {
+                let largest_block = if self.epoch.protocol < 3 { 8 << 20 } else { 16 << 20 };
                 let is_sound = parameters.horizon_ms == next.parameters.horizon_ms
                     && parameters.max_skew_ms <= (parameters.horizon_ms / 12).min(10_000)
-                    && (1 << 19..=8 << 20).contains(&parameters.max_block_work)
+                    && (1 << 19..=largest_block).contains(&parameters.max_block_work)
                     && (1 << 19..=1 << 30).contains(&parameters.max_lane_work);
                 need(is_sound, UnsoundParameters)?;
                 next.parameters = parameters;

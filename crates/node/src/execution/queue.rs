@@ -20,7 +20,7 @@ use crate::{
 };
 
 /// Past either of these, committed blocks wait in the store instead of in memory.
-const MAX_QUEUED_WORK: u64 = 32 << 20;
+const MAX_QUEUED_WORK: u64 = 4 * tallyrun_protocol::Parameters::MAX_BLOCK_WORK;
 const MAX_QUEUED_BLOCKS: usize = 1_024;
 const MAX_READS_PER_TURN: usize = 4_096;
 /// What a read and its proof take, apart from the account's holdings.

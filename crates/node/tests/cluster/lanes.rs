@@ -50,7 +50,7 @@ fn a_full_lane_goes_on_after_the_governors_have_lowered_max_lane_work() {
     let waiting_after_ten_minutes = |max_lane_work: u64| {
         let mut cluster = Cluster::of(16);
         let parameters = Parameters { max_lane_work, ..cluster.genesis.parameters };
-        assert!(parameters.is_sound());
+        assert!(parameters.is_sound(2));
         let next =
             EpochRecord { epoch: Epoch(1), parameters, ..cluster.committee.record().clone() };
         cluster.change = Some((Height(10), next));
@@ -86,7 +86,7 @@ fn full_lanes_go_on_after_the_governors_have_taken_all_limits_to_either_end() {
         let mut cluster = Cluster::of(4);
         let old = cluster.genesis.parameters;
         let parameters = Parameters { max_block_work, max_lane_work, max_uncertified_work, ..old };
-        assert!(parameters.is_sound());
+        assert!(parameters.is_sound(2));
         let next =
             EpochRecord { epoch: Epoch(1), parameters, ..cluster.committee.record().clone() };
         cluster.change = Some((Height(10), next));

@@ -16,8 +16,7 @@ use tallyrun_client::now;
 use tallyrun_consensus::Message;
 use tallyrun_protocol::{
     AccountId, AssetId, Booking, CertifiedBlock, Entry, Envelope, Height, Instruction, Notice,
-    Obligation, Parameters, PartyId, Side, Timestamp, Transaction, ValidatorId, api::Fate, codec,
-    development,
+    Obligation, PartyId, Side, Timestamp, Transaction, ValidatorId, api::Fate, codec, development,
 };
 
 use crate::{
@@ -27,9 +26,6 @@ use crate::{
     snapshots::{frequent, snapshot_above},
 };
 
-const MAX_ENDINGS: usize = CertifiedBlock::max_endings(Parameters::MAX_BLOCK_WORK) as usize;
-/// Enough for the largest block, and for a few empty ones that may come before it.
-const OVERDUE: usize = MAX_ENDINGS + 5 * Instruction::REMOVALS_PER_BLOCK;
 const PER_ENVELOPE: usize = 1_800;
 /// What a link's queue holds.
 const QUEUE_BYTES: usize = 32 << 20;
@@ -129,9 +125,12 @@ async fn make_largest_block(
     allowed_ms: u64,
 ) -> Option<CertifiedBlock> {
     let (deadline, first) = (now() + allowed_ms, allowed_ms as usize * 1_000);
+    let work = network.layout.genesis.parameters.max_block_work;
+    // Enough for the largest block, and for a few empty ones that may come before it.
+    let overdue = CertifiedBlock::max_endings(work) as usize + 5 * Instruction::REMOVALS_PER_BLOCK;
     let long =
-        instructions(network, first..first + OVERDUE, (52, u64::MAX, &"r".repeat(35)), deadline);
-    let count = Parameters::MAX_BLOCK_WORK as usize / 64;
+        instructions(network, first..first + overdue, (52, u64::MAX, &"r".repeat(35)), deadline);
+    let count = work as usize / 64;
     let short = instructions(network, first..first + count, (30, 1, ""), deadline + 1_000_000);
     for wave in [nets(network, deadline), long].concat().chunks(12) {
         let settling = wave.iter().enumerate().map(|(nth, it)| network.settle(nth % 3, it));
@@ -166,7 +165,17 @@ async fn read(network: &Network, validator: usize, height: Height) -> CertifiedB
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_validator_fills_in_history_across_the_largest_block() {
-    let (mut network, pause) = (Network::lay_out(4), Arc::new(Mutex::new(None::<Pause>)));
+    fill_in_history(Network::lay_out(4)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "it takes twice the time and memory of the one above"]
+async fn a_validator_fills_in_history_across_the_largest_of_large_blocks() {
+    fill_in_history(Network::planned(4, 1_000, true)).await;
+}
+
+async fn fill_in_history(mut network: Network) {
+    let pause = Arc::new(Mutex::new(None::<Pause>));
     let mut lanes = Vec::new();
     for validator in 0..4 {
         let config = network.config(validator);
@@ -195,7 +204,9 @@ async fn a_validator_fills_in_history_across_the_largest_block() {
     let endings: usize = block.notices.iter().map(|notice| notice.endings.len()).sum();
     let bytes = codec::encoded_len(&block) - codec::encoded_len(&block.proof);
     println!("{bytes} bytes and {endings} endings");
-    assert!(endings <= MAX_ENDINGS && bytes <= CertifiedBlock::MAX_BYTES);
+    let work = network.layout.genesis.parameters.max_block_work;
+    assert!(endings as u64 <= CertifiedBlock::max_endings(work));
+    assert!(bytes <= CertifiedBlock::max_bytes(work));
     let items: usize = block.notices.iter().map(Notice::items).sum();
     assert_eq!(items - endings, 2 * Obligation::TURNS_PER_BLOCK);
 

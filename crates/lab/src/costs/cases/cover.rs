@@ -23,7 +23,7 @@ impl Case {
         if self.most_per_block > 1 {
             return 1.0;
         }
-        (MEMBERS_WITH_ALL_LINES * work_of_each / Parameters::MAX_BLOCK_WORK as f64).min(1.0)
+        (MEMBERS_WITH_ALL_LINES * work_of_each / Parameters::SMALL_BLOCK_WORK as f64).min(1.0)
     }
 }
 

@@ -110,7 +110,7 @@ impl Dice {
         let parameters = Parameters {
             horizon_ms: among(&[120_000, 120_000, 120_000, 60_000]),
             max_skew_ms: among(&[0, 1_000, 10_000, 10_001]),
-            max_block_work: among(&[1 << 19, 1 << 20, 8 << 20, 9 << 20]),
+            max_block_work: among(&[1 << 19, 1 << 20, 9 << 20, 17 << 20]),
             max_lane_work: among(&[1 << 19, 1 << 19, 1 << 30, 1]),
             max_uncertified_work: among(&[0, 0, 1 << 20, u64::MAX]),
         };
