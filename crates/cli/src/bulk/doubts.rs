@@ -96,9 +96,11 @@ pub(super) fn check_end(
     );
     let is_cancel = matches!(transaction, Transaction::Cancel(_));
     let is_instruction = transaction.instruction().is_some();
+    let is_opening = matches!(transaction, Transaction::OpenAccount { .. });
     let is_id = match column {
-        "asset" => !is_cancel,
-        "from" | "to" => !is_cancel && !is_instruction,
+        "asset" => !is_cancel && !is_opening,
+        "from" | "to" => !is_cancel && !is_instruction && !is_opening,
+        "member" if is_opening => true,
         "account" => is_instruction,
         "member" | "counterparty" | "trade" => {
             is_cancel

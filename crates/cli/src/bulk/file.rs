@@ -47,6 +47,7 @@ pub(super) struct BulkFile {
     /// That of its `file` row.
     pub reference: Option<Reference>,
     pub is_counted: bool,
+    pub opens_accounts: bool,
     pub beginning: Beginning,
     /// The first row that the ledger would take twice, or else the very first.
     pub first: Entry,
@@ -80,7 +81,7 @@ impl BulkFile {
         };
         let (assets, (mut spool, premises, halves, summary)) =
             Assets::naming(session, read).await?;
-        let Summary { reference, unsignable, receivers } = summary;
+        let Summary { reference, unsignable, receivers, opens_accounts } = summary;
         let is_counted = reference.is_some() || totals.rows.is_some();
         ensure!(is_counted || !is_new || !needs_count(session), "{} {UNCOUNTED}", path.display());
         receivers.check(session, &assets).await?;
@@ -98,6 +99,7 @@ impl BulkFile {
             unsignable,
             reference,
             is_counted,
+            opens_accounts,
             beginning,
             first,
         };

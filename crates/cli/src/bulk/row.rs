@@ -56,6 +56,9 @@ const KINDS: &[(&str, Kind)] = &[
     ("waive", Kind::Waive),
     ("withhold", Kind::Withhold),
     ("unwithhold", Kind::Unwithhold),
+    ("open_account", Kind::OpenAccount),
+    ("issue", Kind::Issue),
+    ("redeem", Kind::Redeem),
 ];
 
 const MARKS: &[(&str, RowMark)] = &[
@@ -107,6 +110,9 @@ enum Kind {
     Waive,
     Withhold,
     Unwithhold,
+    OpenAccount,
+    Issue,
+    Redeem,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -170,10 +176,15 @@ impl<'a> Row<'a> {
                 let on = self.kind == Kind::Withhold;
                 Transaction::Withhold(Withholding { member, obligation, on }.into())
             }
+            Kind::OpenAccount => Transaction::OpenAccount { member: self.member(assets)? },
+            Kind::Issue | Kind::Redeem => self.change_of_supply(assets)?,
         };
         // A cancellation is of the whole instruction, whatever its terms, and so is a stop.
-        let is_bare = matches!(self.kind, Kind::Cancel | Kind::Withhold | Kind::Unwithhold)
-            || matches!(self.mark, Some(RowMark::Stopped | RowMark::StoppedAll | RowMark::None));
+        let is_bare =
+            matches!(
+                self.kind,
+                Kind::Cancel | Kind::Withhold | Kind::Unwithhold | Kind::OpenAccount
+            ) || matches!(self.mark, Some(RowMark::Stopped | RowMark::StoppedAll | RowMark::None));
         let has_currency = matches!(
             transaction,
             Transaction::InstructDated(_) | Transaction::Book(_) | Transaction::Waive(_)
@@ -235,6 +246,19 @@ impl<'a> Row<'a> {
         })
     }
 
+    fn change_of_supply(&mut self, assets: &Assets) -> Result<Transaction> {
+        let (asset, quantity, cash) = self.amounts(assets)?;
+        ensure!(cash == 0, "this kind of row has no cash leg; its amount is the quantity");
+        Ok(match self.kind {
+            Kind::Issue => Transaction::Issue { to: given(self.to.take(), "to")?, asset, quantity },
+            _ => Transaction::Redeem { from: given(self.from.take(), "from")?, asset, quantity },
+        })
+    }
+
+    fn member(&mut self, assets: &Assets) -> Result<PartyId> {
+        assets.party(given(self.member.take(), "member")?).context("member")
+    }
+
     fn instruction(&mut self, assets: &Assets) -> Result<Instruction> {
         let Cancellation { member, counterparty, trade } = self.trade_and_members(assets)?;
         let (asset, quantity, cash) = self.amounts(assets)?;
@@ -285,7 +309,7 @@ impl<'a> Row<'a> {
     }
 
     fn side(&mut self, assets: &Assets) -> Result<(PartyId, Digest)> {
-        let member = assets.party(given(self.member.take(), "member")?).context("member")?;
+        let member = self.member(assets)?;
         let [obligation] =
             self.obligations()?.try_into().ok().context("this kind of row has one obligation")?;
         Ok((member, obligation))
@@ -316,7 +340,7 @@ impl<'a> Row<'a> {
 
     fn trade_and_members(&mut self, assets: &Assets) -> Result<Cancellation> {
         Ok(Cancellation {
-            member: assets.party(given(self.member.take(), "member")?).context("member")?,
+            member: self.member(assets)?,
             counterparty: assets
                 .party(given(self.counterparty.take(), "counterparty")?)
                 .context("counterparty")?,

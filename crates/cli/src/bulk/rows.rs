@@ -4,7 +4,7 @@ use std::{io::Read, path::Path};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use tallyrun_client::{InSeconds, LinkedGroup};
-use tallyrun_protocol::{Entry, Malformed, Reference};
+use tallyrun_protocol::{Entry, Malformed, Reference, Transaction};
 use tallyrun_sender::{ENVELOPE_ENTRIES, ENVELOPE_WORK};
 
 use super::{
@@ -35,6 +35,7 @@ pub(super) struct Summary {
     /// A new file is refused for these.
     pub unsignable: Vec<Broken>,
     pub receivers: Receivers,
+    pub opens_accounts: bool,
 }
 
 /// The rows so far that are linked to the next.
@@ -64,6 +65,7 @@ impl Reading<'_> {
         let mut stated = None;
         let mut unsignable = Vec::new();
         let mut receivers = Receivers::default();
+        let mut opens_accounts = false;
         table.read(self.path, source, |cells| {
             if self.is_new {
                 doubts::check_ids(cells)?;
@@ -91,6 +93,7 @@ impl Reading<'_> {
             if let Some(flaw) = group.flaw.take_if(|_| self.is_new) {
                 return Err(flaw);
             }
+            opens_accounts |= matches!(entry.transaction, Transaction::OpenAccount { .. });
             group.rules.add(&entry.transaction);
             group.rows += 1;
             group.work += entry.most_work() as usize;
@@ -123,7 +126,12 @@ impl Reading<'_> {
             "this file has begun, so do not replace it: correct that option, or leave it out"
         };
         self.totals.check(rows, total).map_err(|error| anyhow!("{name}: {error}; {remedy}"))?;
-        Ok(Summary { reference: stated.map(|(reference, _)| reference), unsignable, receivers })
+        Ok(Summary {
+            reference: stated.map(|(reference, _)| reference),
+            unsignable,
+            receivers,
+            opens_accounts,
+        })
     }
 
     fn entry(
