@@ -207,7 +207,7 @@ impl Operation {
                 let read = client.used_id(party, &id, within).await?;
                 form.of(read, |read| json!({ "used_id": read.used_id() }))
             }
-            Self::Assets {} => form.of(client.assets(within).await?, |all| json!(all.assets())),
+            Self::Assets {} => form.of(client.assets(within).await?.assets(), |all| json!(all)),
             Self::Ending { instruction } => {
                 let certified = client.ending(&instruction, within).await?;
                 let mut endings = certified.notice.endings.iter();

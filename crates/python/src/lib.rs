@@ -2,10 +2,15 @@
 
 #![cfg(feature = "extension")]
 
+mod reader;
+
 #[pyo3::pymodule]
 mod _native {
     use pyo3::prelude::*;
     use tallyrun_bridge::{Event, Form};
+
+    #[pymodule_export]
+    use crate::reader::{Reader, Source};
 
     /// One can check a long block while the other keeps deadlines.
     const THREADS: usize = 2;

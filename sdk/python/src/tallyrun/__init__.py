@@ -46,7 +46,7 @@ from .events import (
     Posting,
     Replaced,
 )
-from .genesis import Genesis
+from .genesis import Asset, Genesis
 from .guards import CertifiedGuard, Series, UsedId
 from .keys import SecretKey, Signer, prove
 from .lists import Listed
@@ -146,6 +146,7 @@ __all__ = [
     "Appoint",
     "AppointPoster",
     "Approve",
+    "Asset",
     "Batched",
     "Batcher",
     "BlockingClient",

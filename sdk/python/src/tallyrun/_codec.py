@@ -2,7 +2,7 @@
 
 A dataclass is its fields in order, a union or an enum is numbered by position, and
 ``tuple[T, ...]`` is a list. A class with another form has ``_write`` and ``_read``. See "Canonical
-bytes" in docs/reference/wire.md.
+bytes" in docs/reference/wire.md. The reading itself is done by ``crates/python``.
 """
 
 import dataclasses
@@ -13,6 +13,7 @@ import typing
 from collections.abc import Callable
 from typing import Annotated, Any, NamedTuple, Self, TypeVar
 
+from ._native import Reader, Source
 from .errors import MalformedError
 
 T = TypeVar("T")
@@ -41,22 +42,22 @@ def decode(cls: type[T], data: bytes) -> T:
 
 
 def decode_as(hint: Any, data: bytes) -> Any:
-    source = _Source(data)
-    value = _codec(hint).read(source)
-    if source.at != len(data):
+    source = _source(data)
+    value = read_part(source, hint)
+    if source.at != source.end:
         raise MalformedError("something follows the end")
     return value
 
 
 def decode_start(hint: Any, data: bytes) -> Any:
     """Decodes a value from the first bytes, and ignores the rest."""
-    return _codec(hint).read(_Source(data))
+    return read_part(_source(data), hint)
 
 
 def read_within(source: Any, hint: Any, max_bytes: int) -> Any:
     """Objects take many times the room of their bytes, so this bounds what a liar's can take."""
     end, source.end = source.end, min(source.end, source.at + max_bytes)
-    value = _codec(hint).read(source)
+    value = read_part(source, hint)
     source.end = end
     return value
 
@@ -66,7 +67,12 @@ def write_part(out: bytearray, value: object, hint: Any) -> None:
 
 
 def read_part(source: Any, hint: Any) -> Any:
-    return _codec(hint).read(source)
+    return _codec(hint).reader.read(source)
+
+
+def reader_of(hint: Any) -> Callable[[Any], Any]:
+    """As ``read_part``, without looking the hint up each time."""
+    return _codec(hint).reader.read
 
 
 def write_flags(out: bytearray, *flags: bool) -> None:
@@ -75,7 +81,7 @@ def write_flags(out: bytearray, *flags: bool) -> None:
 
 
 def read_flags(source: Any, count: int) -> list[bool]:
-    [byte] = source.take(1)
+    byte = read_part(source, U8)
     if byte >> count:
         raise MalformedError("a flag is unknown to this version of the SDK")
     return [bool(byte >> place & 1) for place in range(count)]
@@ -96,35 +102,8 @@ class Sized:
     """In a union, its bytes begin with their length, so that a reader can step over them."""
 
 
-class _Source:
-    def __init__(self, data: bytes) -> None:
-        self.data = data
-        self.at = 0
-        self.end = len(data)
-
-    def take(self, count: int) -> bytes:
-        start, self.at = self.at, self.at + count
-        if self.at > self.end:
-            raise MalformedError("the bytes end too soon, or a part of them is too long")
-        return self.data[start : self.at]
-
-    def count(self, most: int | None = None) -> int:
-        """That of a list, whose items take at least a byte each."""
-        count = self.varint()
-        if count > self.end - self.at or (most is not None and count > most):
-            raise MalformedError("a list has more items than it can")
-        return count
-
-    def varint(self, bits: int = 64) -> int:
-        value = 0
-        for count, byte in enumerate(self.data[self.at : self.at + bits // 7 + 1]):
-            value |= (byte & 0x7F) << (7 * count)
-            if byte < 0x80:
-                if value >> bits or (count and not byte):
-                    break
-                self.at += count + 1
-                return value
-        raise MalformedError("an integer is cut short, padded or too large")
+def _source(data: bytes) -> Source:
+    return Source(data if isinstance(data, bytes) else bytes(memoryview(data)))
 
 
 def _write_varint(out: bytearray, value: int) -> None:
@@ -136,7 +115,7 @@ def _write_varint(out: bytearray, value: int) -> None:
 
 class _Codec(NamedTuple):
     write: Callable[[bytearray, Any], None]
-    read: Callable[[_Source], Any]
+    reader: Reader
 
 
 @functools.cache
@@ -145,9 +124,9 @@ def _codec(hint: Any) -> _Codec:
     if origin is Annotated:
         base, size = arguments
         if size == "signed":
-            return _Codec(_write_signed, _read_signed)
+            return _Codec(_write_signed, Reader.Signed())
         if size == "wide":
-            return _Codec(_write_wide, _read_wide)
+            return _Codec(_write_wide, Reader.Wide())
         if size is Sized:
             return _sized(_codec(base))
         return _integer(size) if base is int else _array(size)
@@ -162,13 +141,13 @@ def _codec(hint: Any) -> _Codec:
     if hint is bool:
         return _choice([False, True])
     if hint is bytes:
-        return _Codec(_write_bytes, _read_bytes)
+        return _Codec(_write_bytes, Reader.Bytes())
     if hint is str:
-        return _Codec(_write_text, _read_text)
+        return _Codec(_write_text, Reader.Text())
     if issubclass(hint, enum.Enum):
         return _choice(list(hint))
     if hasattr(hint, "_write"):
-        return _Codec(hint._write, hint._read)
+        return _Codec(hint._write, Reader.Custom(hint._read))
     return _struct(hint)
 
 
@@ -181,7 +160,7 @@ def _integer(bits: int) -> _Codec:
         else:
             _write_varint(out, value)
 
-    return _Codec(write, lambda source: source.take(1)[0] if bits == 8 else source.varint(bits))
+    return _Codec(write, Reader.Byte() if bits == 8 else Reader.Unsigned(bits))
 
 
 def _write_signed(out: bytearray, value: int) -> None:
@@ -190,19 +169,10 @@ def _write_signed(out: bytearray, value: int) -> None:
     _write_varint(out, (value << 1) ^ (value >> 127))
 
 
-def _read_signed(source: _Source) -> int:
-    zigzag = source.varint(128)
-    return (zigzag >> 1) ^ -(zigzag & 1)
-
-
 def _write_wide(out: bytearray, value: int) -> None:
     if not isinstance(value, int) or value >> 255 not in (0, -1):
         raise MalformedError(f"{value!r} is not a whole number from -2^255 to 2^255-1")
     out += value.to_bytes(32, "little", signed=True)
-
-
-def _read_wide(source: _Source) -> int:
-    return int.from_bytes(source.take(32), "little", signed=True)
 
 
 def _sized(inner: _Codec) -> _Codec:
@@ -210,14 +180,7 @@ def _sized(inner: _Codec) -> _Codec:
         inner.write(part := bytearray(), value)
         _write_bytes(out, bytes(part))
 
-    def read(source: _Source) -> Any:
-        length, start = source.varint(), source.at
-        value = inner.read(source)
-        if source.at != start + length:
-            raise MalformedError("a value is not as long as it says")
-        return value
-
-    return _Codec(write, read)
+    return _Codec(write, Reader.Sized(inner.reader))
 
 
 def _array(length: int) -> _Codec:
@@ -226,16 +189,12 @@ def _array(length: int) -> _Codec:
             raise MalformedError(f"expected {length} bytes, not {len(value)}")
         out += value
 
-    return _Codec(write, lambda source: source.take(length))
+    return _Codec(write, Reader.Array(length))
 
 
 def _write_bytes(out: bytearray, value: bytes) -> None:
     _write_varint(out, len(value))
     out += value
-
-
-def _read_bytes(source: _Source) -> bytes:
-    return source.take(source.varint())
 
 
 def _write_text(out: bytearray, text: str) -> None:
@@ -244,20 +203,13 @@ def _write_text(out: bytearray, text: str) -> None:
     _write_bytes(out, text.encode())
 
 
-def _read_text(source: _Source) -> str:
-    try:
-        return _read_bytes(source).decode()
-    except UnicodeDecodeError as error:
-        raise MalformedError("a string is not UTF-8") from error
-
-
 def _list(item: _Codec) -> _Codec:
     def write(out: bytearray, values: tuple[Any, ...]) -> None:
         _write_varint(out, len(values))
         for value in values:
             item.write(out, value)
 
-    return _Codec(write, lambda source: tuple(item.read(source) for _ in range(source.count())))
+    return _Codec(write, Reader.List(item.reader))
 
 
 def _choice(options: list[Any]) -> _Codec:
@@ -266,13 +218,7 @@ def _choice(options: list[Any]) -> _Codec:
             raise MalformedError(f"{value!r} is not allowed here")
         _write_varint(out, options.index(value))
 
-    def read(source: _Source) -> Any:
-        number = source.varint()
-        if number >= len(options):
-            raise MalformedError(f"variant {number} is unknown to this version of the SDK")
-        return options[number]
-
-    return _Codec(write, read)
+    return _Codec(write, Reader.Choice(tuple(options)))
 
 
 def _choices(options: list[Any]) -> _Codec:
@@ -285,13 +231,7 @@ def _choices(options: list[Any]) -> _Codec:
             raise MalformedError("a list has a value that is not allowed in it")
         _write_bytes(out, bytes(map(numbers.__getitem__, values)))
 
-    def read(source: _Source) -> tuple[Any, ...]:
-        chosen = _read_bytes(source)
-        if max(chosen, default=0) >= len(options):
-            raise MalformedError(f"variant {max(chosen)} is unknown to this version of the SDK")
-        return tuple(map(options.__getitem__, chosen))
-
-    return _Codec(write, read)
+    return _Codec(write, Reader.Choices(tuple(options)))
 
 
 def _option(some: _Codec) -> _Codec:
@@ -302,7 +242,7 @@ def _option(some: _Codec) -> _Codec:
         if value is not None:
             some.write(out, value)
 
-    return _Codec(write, lambda source: some.read(source) if is_some.read(source) else None)
+    return _Codec(write, Reader.Union((Reader.Struct(type(None), ()), some.reader)))
 
 
 def _union(variants: tuple[type, ...]) -> _Codec:
@@ -315,7 +255,7 @@ def _union(variants: tuple[type, ...]) -> _Codec:
         tag.write(out, variant)
         _variant(variant).write(out, value)
 
-    return _Codec(write, lambda source: _variant(tag.read(source)).read(source))
+    return _Codec(write, Reader.Union(tuple(_variant(it).reader for it in variants)))
 
 
 @functools.cache
@@ -332,4 +272,4 @@ def _struct(cls: Any) -> _Codec:
         for name, field in fields:
             field.write(out, getattr(value, name))
 
-    return _Codec(write, lambda source: cls(*[field.read(source) for _, field in fields]))
+    return _Codec(write, Reader.Struct(cls, tuple(field.reader for _, field in fields)))

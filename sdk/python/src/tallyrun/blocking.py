@@ -11,6 +11,7 @@ from .client import DEFAULT_TIMEOUT, Client
 from .cover import Line
 from .cover_proofs import CertifiedLine, CertifiedPrices
 from .envelope import Entry, Envelope
+from .genesis import Asset
 from .guards import CertifiedGuard
 from .keys import Signer
 from .lists import Listed
@@ -86,6 +87,9 @@ class BlockingClient:
     def account(self, account: int, *, timeout: float = DEFAULT_TIMEOUT) -> CertifiedAccount:
         return self._run(self._client.account(account, timeout=timeout))
 
+    def assets(self, *, timeout: float = DEFAULT_TIMEOUT) -> tuple[Asset, ...]:
+        return self._run(self._client.assets(timeout=timeout))
+
     def series(self, party: int, name: str, *, timeout: float = DEFAULT_TIMEOUT) -> CertifiedGuard:
         return self._run(self._client.series(party, name, timeout=timeout))
 
@@ -106,7 +110,8 @@ class BlockingClient:
     def follow(
         self, height: int = 1, index: int = 0, *, timeout: float = DEFAULT_TIMEOUT
     ) -> Iterator[Executed]:
-        return self._iterate(self._client.follow(height, index, timeout=timeout))
+        for run in self._iterate(self._client._runs(height, index, timeout)):
+            yield from run
 
     def ending(
         self,

@@ -16,6 +16,7 @@ from ._codec import (
     decode_start,
     encode,
     read_part,
+    reader_of,
     write_part,
 )
 from ._hashing import digest
@@ -30,6 +31,7 @@ MAX_SIGNERS = 128
 _REFERENCE = re.compile("[ -~]{0,35}")
 # The flags of an entry.
 _LINKED, _HAS_TO_REFERENCE = 1, 2
+_read_text, _read_byte, _read_transaction = map(reader_of, (str, U8, Transaction))
 
 
 @dataclass(frozen=True)
@@ -65,11 +67,11 @@ class Entry:
 
     @staticmethod
     def _read(source: Any) -> "Entry":
-        reference, flags = read_part(source, str), read_part(source, U8)
+        reference, flags = _read_text(source), _read_byte(source)
         if flags > _LINKED + _HAS_TO_REFERENCE:
             raise MalformedError("an entry has an unknown flag")
-        to_reference = read_part(source, str) if flags & _HAS_TO_REFERENCE else None
-        return Entry(reference, bool(flags & _LINKED), read_part(source, Transaction), to_reference)
+        to_reference = _read_text(source) if flags & _HAS_TO_REFERENCE else None
+        return Entry(reference, bool(flags & _LINKED), _read_transaction(source), to_reference)
 
 
 @dataclass(frozen=True)

@@ -4,7 +4,7 @@ import enum
 from dataclasses import dataclass
 from typing import Any
 
-from ._codec import I128, U32, U64, Bytes32, decode, encode, read_part, write_part
+from ._codec import I128, U8, U32, U64, Bytes32, decode, encode, read_part, write_part
 from ._hashing import digest
 
 # Added to the number of a mark.
@@ -38,7 +38,7 @@ class Obligor:
     @staticmethod
     def _read(source: Any) -> "Obligor":
         account, member = read_part(source, U64), read_part(source, U64)
-        [byte] = source.take(1)
+        byte = read_part(source, U8)
         mark = decode(Mark, bytes([byte & ~_WITHHELD]))
         return Obligor(account, member, mark, bool(byte & _WITHHELD))
 

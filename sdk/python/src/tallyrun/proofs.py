@@ -15,6 +15,7 @@ from ._codec import (
     Bytes96,
     Canonical,
     decode,
+    decode_start,
     encode,
     read_part,
     read_within,
@@ -22,7 +23,7 @@ from ._codec import (
 )
 from ._hashing import Path, digest
 from ._limits import MAX_NOTICE_ITEMS, MAX_PART_BYTES, MAX_RESULT_BYTES, MAX_TRANSACTIONS
-from .envelope import Entry, Envelope
+from .envelope import Content, Entry, Envelope
 from .errors import MalformedError
 from .notices import End, Notice
 from .transactions import Instruction
@@ -274,13 +275,13 @@ class CertifiedBlock:
         return tuple(map(Envelope.parse, self.envelope_bytes))
 
     def transactions(self, from_index: int = 0) -> Iterator[Executed]:
-        """Decodes each envelope only when it gets there. A full block takes many seconds."""
-        results = self.results[len(self.results) - len(self.envelope_bytes) :]
+        """Decodes each envelope only when it gets there."""
+        height, results = self.height, self.results[len(self.results) - len(self.envelope_bytes) :]
         for data, result in zip(self.envelope_bytes, results, strict=True):
-            executed = zip(Envelope.parse(data).content.entries, result.outcomes, strict=True)
+            executed = zip(decode_start(Content, data).entries, result.outcomes, strict=True)
             for index, (entry, outcome) in enumerate(executed, result.first_index):
                 if index >= from_index:
-                    yield Executed(self.height, index, result.envelope, entry, outcome)
+                    yield Executed(height, index, result.envelope, entry, outcome)
 
     @staticmethod
     def _write(out: bytearray, block: "CertifiedBlock") -> None:
