@@ -5,6 +5,7 @@ global:
 
 rule_files:
   - alerts.yml
+  - service-alerts.yml
 
 scrape_configs:
   - job_name: tallyrun
@@ -14,3 +15,8 @@ scrape_configs:
     tls_config: { insecure_skip_verify: true }
     static_configs:
       - targets: ["127.0.0.1:8640"]
+
+  # For a member's export, settler and monitor, list those that you run, as in ["127.0.0.1:8650"].
+  - job_name: tallyrun-services
+    static_configs:
+      - targets: []

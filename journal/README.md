@@ -135,6 +135,15 @@ All other decisions follow, by subject. [The bugs](bugs/README.md) have an index
 | [What operators met](operators.md) | The runbooks are tested on packaged machines, and each validator times its leaders. Why two lost disks replayed slowly. |
 | [Threads](validator-threads.md) | There are few threads, all with the same priority, and work crosses between them a block at a time. |
 
+## Running a broker
+
+| Page | The decision |
+|---|---|
+| [Statements](statements.md) | A past day is proven from its kept snapshot, and the ledger's own count shows that no account is missing. |
+| [One key in two places](twin-guard.md) | A starting validator stops only for a fresh signature by its own key. |
+| [Privacy](privacy.md) | No amounts are hidden. Omnibus accounts hide customers, and issuers and venues see only their own results. |
+| [Reading in Python](python-reading.md) | Python's types describe the bytes, and Rust reads them. |
+
 ## Testing and measuring
 
 | Page | The decision |

@@ -39,7 +39,8 @@ def query(network, tmp_path):
     config = (DEPLOY / "prometheus.yml").read_text().replace("5s", "250ms")
     config = config.replace("127.0.0.1:8640", network.urls[0].removeprefix("http://"))
     (tmp_path / "prometheus.yml").write_text(config)
-    (tmp_path / "alerts.yml").symlink_to(DEPLOY / "alerts.yml")
+    for name in "alerts.yml", "service-alerts.yml":
+        (tmp_path / name).symlink_to(DEPLOY / name)
     # While this is bound and does not listen, the port goes only to one that asks for it by number.
     reserved = socket.socket()
     reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
@@ -75,7 +76,8 @@ def test_the_metrics_are_in_the_format_that_was_asked_for(network):
 
 def test_promtool_accepts_the_config_and_the_alerts_fire_when_they_should():
     subprocess.run(["promtool", "check", "config", "prometheus.yml"], cwd=DEPLOY, check=True)
-    subprocess.run(["promtool", "test", "rules", "alerts.test.yml"], cwd=DEPLOY, check=True)
+    tests = ["alerts.test.yml", "service-alerts.test.yml"]
+    subprocess.run(["promtool", "test", "rules", *tests], cwd=DEPLOY, check=True)
 
 
 def test_a_live_validator_has_every_metric_and_fills_every_panel(query):
@@ -97,9 +99,10 @@ def test_every_alert_has_its_runbook():
     assert set(re.findall(r"operating\.md#(\S+)", (DEPLOY / "alerts.yml").read_text())) <= anchors
 
 
-def test_systemd_accepts_the_unit(tmp_path):
-    unit = tmp_path / "tallyrun.service"
+@pytest.mark.parametrize("name", ["tallyrun.service", "tallyrun@.service"])
+def test_systemd_accepts_the_unit(tmp_path, name):
+    unit = tmp_path / name
     text = (DEPLOY / unit.name).read_text()
     unit.write_text(text.replace("/usr/bin/tallyrun", str(TALLYRUN.resolve())))
     verify = subprocess.run(["systemd-analyze", "verify", unit], capture_output=True, text=True)
-    assert verify.returncode == 0 and unit.name not in verify.stderr, verify.stderr
+    assert verify.returncode == 0 and unit.stem not in verify.stderr, verify.stderr

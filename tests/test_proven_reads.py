@@ -29,12 +29,12 @@ from devnet import PATIENCE, ROOT, TALLYRUN, Devnet, eventually
 from false_api import false_api, in_the_first_epoch
 from readers import ACCOUNT, MEMBER, Question, Reading
 from retired_quorum import RetiredQuorum
-from tallyrun._codec import U64, Bytes32, decode_as, encode
-from tallyrun._hashing import digest
+from tallyrun._codec import U64, Bytes32, Bytes64, decode_as, encode
+from tallyrun._hashing import Path, digest
 from tallyrun.accounts import StateSummary
 from tallyrun.genesis import Asset
 from tallyrun.keys import sign_pass
-from tallyrun.proofs import Checkpoint, CheckpointProof, Fate
+from tallyrun.proofs import Checkpoint, CheckpointProof, EnvelopeResult, Fate
 
 GOVERNOR = t.SecretKey(digest("development-governor", b""))
 ISSUER = 101
@@ -97,7 +97,8 @@ TABLE = {
         FALSE_PROOFS,
         sdks("account account_from present_height", "account", "account", command_line="account"),
     ),
-    "assets": Row(NOW, FALSE_PROOFS, sdks("assets", "", "assets", command_line="assets")),
+    "assets": Row(NOW, FALSE_PROOFS, sdks("assets", "assets", "assets", command_line="assets")),
+    "statement": Row(NOW, FALSE_PROOFS, sdks("positions", "", "", command_line="statement")),
     "series": Row(NOW, FALSE_PROOFS, sdks("series guard_from", "series", "series")),
     "used id": Row(NOW, FALSE_PROOFS, sdks("used_id", "used_id", "usedId")),
     "turns": Row(BOTH, FALSE_PROOFS, sdks("turns_at", "", "")),
@@ -132,13 +133,14 @@ UNPROVEN = {
     "instructions list now sign_at declaration ask_around confirmation resume "
     "agreed_obligations_of lines agreed_lines "
     "agreed_obligation agreed_obligations agreed_pending_sides agreed_due agreed_list "
-    "fails notices_since agreed_notices_since places agreed_names page_through_obligations",
+    "fails notices_since agreed_notices_since places agreed_names agreed_holders "
+    "page_through_obligations",
     "python": "open close sign survey instructions pending_sides obligations lines unverified",
     "java": "builder sign prove pendingOf pendingFor sidesOf sidesFor obligations lines "
     "minHeight memory close",
     "command_line": "devnet instructions parties mandates motions governors status pass "
     "obligations entitlements iso keys genesis config init confirm node completions help "
-    "choose-chain",
+    "choose-chain monitor",
 }
 
 
@@ -157,12 +159,62 @@ class RegistryOutline:
 
 @dataclass(frozen=True)
 class CertifiedAssets:
-    """As docs/reference/wire.md has it. The Python SDK names assets only by their ids."""
+    """As docs/reference/wire.md has it."""
 
     listings: tuple[Listing, ...]
     registry: RegistryOutline
     summary: StateSummary
     proof: CheckpointProof
+
+
+@dataclass(frozen=True)
+class CertifiedTurn:
+    envelope: bytes
+    result: EnvelopeResult
+    path: Path
+    proof: CheckpointProof
+
+
+@dataclass(frozen=True)
+class Numbered:
+    id: U64
+    account: t.Account
+
+
+@dataclass(frozen=True)
+class Level:
+    siblings: tuple[Bytes32, ...]
+
+
+@dataclass(frozen=True)
+class AccountSet:
+    accounts: tuple[Numbered, ...]
+    neighbours: tuple[Bytes64, ...]
+    siblings: tuple[Level, ...]
+
+
+@dataclass(frozen=True)
+class Shown:
+    listings: tuple[Listing, ...]
+
+
+@dataclass(frozen=True)
+class Hidden:
+    digest: Bytes32
+
+
+@dataclass(frozen=True)
+class PositionsPage:
+    is_of_a_member: bool
+    of: U64
+    sets: tuple[AccountSet, ...]
+    assets: tuple[Shown | Hidden, ...]
+    parties: bytes | None
+    registry: RegistryOutline
+    summary: StateSummary
+    checkpoint: Checkpoint
+    proof: CheckpointProof
+    next: U64 | None
 
 
 # The API's paths whose answers hold a proof, and the types of those answers.
@@ -173,6 +225,8 @@ ANSWERS = {
     "/v1/members/{id}/lines/{id}": t.CertifiedLine,
     "/v1/members/{id}/prices": t.CertifiedPrices,
     "/v1/assets": CertifiedAssets,
+    "/v1/positions": PositionsPage,
+    "/v1/turns/{id}": CertifiedTurn,
     "/v1/guards/{id}": t.CertifiedGuard,
     "/v1/endings/{id}": t.CertifiedNotice | None,
     "/v1/members/{id}/notices": tuple[t.CertifiedNotice, ...],
@@ -374,7 +428,8 @@ class Liars:
 
 @pytest.fixture(scope="module", params=["anyone", "parties"])
 def world(request, tmp_path_factory):
-    with Devnet(tmp_path_factory.mktemp("network"), "--accounts", "300") as network:
+    options = ["--accounts", "300", "--close-every", "2s"]
+    with Devnet(tmp_path_factory.mktemp("network"), *options) as network:
         for validator in range(4) if request.param == "parties" else []:
             network.kill(validator)
             network.start(validator, api={"readers": "parties"})

@@ -6,6 +6,7 @@ parties only. Its validators run from the Debian package, as the package's user.
 
 import json
 import re
+import shutil
 import subprocess
 
 import kubernetes_validate
@@ -13,7 +14,7 @@ import pytest
 import yaml
 
 from devnet import ROOT, TALLYRUN
-from machines import Machine, Machines, are_possible
+from machines import ADDRESSES, NAMES, Machine, Machines, are_possible
 
 VERSION = subprocess.check_output([TALLYRUN, "--version"], text=True).split()[1]
 FOUNDERS = ["alder", "birch", "cedar", "dogwood"]
@@ -34,7 +35,7 @@ def blocks(text: str, kinds: str) -> list[tuple[str, str]]:
 
 def commands(page: str, heading: str) -> list[str]:
     """The blocks of shell between the heading that begins so and the next one."""
-    text = manual(page).split(f"## {heading}")[1].split("\n##")[0]
+    text = manual(page).split(f"# {heading}")[1].split("\n##")[0]
     return [body for _, body in blocks(text, "sh")]
 
 
@@ -283,6 +284,61 @@ def test_no_payment_is_lost_with_one_two_or_three_of_four_disks(machines):
     desk.run(PAY)
     assert "5.00 EUR" in desk.run("tallyrun account 0")
     machines.each(FOUNDERS, f"tallyrun status; {AUDIT}")
+
+
+def test_a_standby_takes_over_under_load_and_signs_no_second_vote(machines):
+    desk, birch = install(machines), machines["birch"]
+    [fence] = commands("backups", "Failing over")
+    birch.run(SAVE_KEYS)
+    standby = newcomer(machines, "elm")
+    shutil.copy(birch.home / "tallyrun-etc.tar.gz", standby.home)
+    standby.run(RESTORE_KEYS)
+    pay = "tallyrun transfer 0.01 EUR --from 1 --to 0 --key buyer.key --timeout 120s"
+    desk.run(f"for n in 1 2 3; do while [ ! -e enough ]; do {pay} >> paid; done 2>> paid & done")
+
+    def goes_on() -> None:
+        desk.run(
+            "had=$(wc -l < paid); until [ $(wc -l < paid) -gt $((had + 30)) ]; do sleep 0.2; done"
+        )
+
+    desk.run("until [ -e paid ]; do sleep 0.1; done")
+    goes_on()
+    # This is the mistake of starting it before the fence.
+    standby.run("systemctl start tallyrun")
+    standby.until("cat /run/tallyrun.log", "another process is running")
+    goes_on()
+
+    address = f"{ADDRESSES['birch']}/24 dev eth0"
+    birch.run(f"{fence}ip link set eth0 down")
+    standby.run(f"ip address flush dev eth0; ip address add {address}")
+    standby.run(f"ip link set eth0 address 02:00:00:00:00:0{NAMES.index('birch')}")
+    standby.run(START_AGAIN + WAIT_FOR_HISTORY)
+    goes_on()
+    birch.run("systemctl start tallyrun")
+    birch.until("cat /run/tallyrun.log", "validator.key")
+
+    def evidence(name: str) -> str:
+        url = f"https://{name}.example:8640"
+        shown = f'--header "Authorization: Bearer $(tallyrun pass chair.key --url {url})"'
+        return desk.run(f"curl --silent --cacert authorities.pem {shown} {url}/v1/evidence")
+
+    # Every vote goes to everybody. Without dogwood, each quorum has the standby's.
+    assert evidence("dogwood") == "[]"
+    machines["dogwood"].run("systemctl stop tallyrun")
+    goes_on()
+    desk.run("touch enough; wait")
+    assert [evidence(name) for name in FOUNDERS[:3]] == ["[]"] * 3
+    cents = 100 + int(desk.run("grep -c '^settled' paid"))
+    assert f" {cents // 100}.{cents % 100:02} EUR" in desk.run("tallyrun account 0")
+    machines.each(["alder", "cedar", "elm"], AUDIT)
+
+
+def test_the_unit_of_a_service_runs_the_monitor(machines):
+    install(machines, FOUNDERS[:3])
+    desk = machines["desk"]
+    desk.run("KEY=buyer.key PARTY=0\n" + "".join(commands("services", "A member's services")))
+    desk.until("curl --silent http://127.0.0.1:8652/health", '"healthy":true')
+    assert "tallyrun_party_quota_used{" in desk.run("curl --silent http://127.0.0.1:8652/metrics")
 
 
 def test_changing_the_validators(machines):

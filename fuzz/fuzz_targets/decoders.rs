@@ -10,9 +10,11 @@ use tallyrun_consensus::{Evidence, Message, Safety};
 use tallyrun_node::{Config, KeyFile};
 use tallyrun_protocol::{
     Certified, CertifiedAccount, CertifiedBlock, CertifiedGuard, CertifiedLine, CertifiedPrices,
-    Committee, Envelope, Genesis, Notice, Pass, StateCertificate, Transaction,
+    CertifiedTurn, Committee, Envelope, Genesis, Notice, Pass, PositionsPage, StateCertificate,
+    Transaction,
     api::{Fate, ListedObligation, Problem, Status},
     codec,
+    positions::AccountSet,
 };
 
 static COMMITTEE: LazyLock<Committee> =
@@ -34,6 +36,12 @@ fuzz_target!(|input: &[u8]| {
         9 => {
             case.check(|read: CertifiedAccount| _ = read.is_in(read.proof.checkpoint()));
             case.check(|read: CertifiedGuard| _ = read.is_in(read.proof.checkpoint()));
+            case.check(|turn: CertifiedTurn| _ = turn.is_in(turn.proof().checkpoint()));
+            case.check(|set: AccountSet| _ = set.root());
+            case.check(|PositionsPage { positions, .. }| {
+                _ = positions.is_in(positions.proof.checkpoint());
+                _ = tallyrun_ledger::statement::check(&positions);
+            });
         }
         10 => case.check(|block: CertifiedBlock| {
             _ = block.is_whole_from(at.into()) && block.is_in(block.proof.checkpoint())

@@ -114,6 +114,9 @@ async def _read_in_python(client: t.Client, question: Question) -> list[int] | s
             answer = await client.lookup(envelope.id, timeout=timeout)
         case "account":
             answer = await client.account(ACCOUNT, timeout=timeout)
+        case "assets":
+            *_, last = await client.assets(timeout=timeout)
+            return f"{last.symbol} {last.decimals}"
         case "series":
             answer = await client.series(0, "S-1", timeout=timeout)
             assert answer.series.turns == 1
@@ -200,6 +203,8 @@ def command_line(question: Question) -> Reading:
                 command = ["account", ACCOUNT]
             case "prices":
                 command = ["cover", 0, "--prices"]
+            case "statement":
+                command = ["statement", "--account", ACCOUNT]
             case "assets":
                 command = ["assets"]
             case "ending":

@@ -62,11 +62,16 @@ async fn read(client: &Client, question: &Question) -> Result<Value, Box<dyn Err
         }
         "turns" => {
             let name = envelope.content().turn().ok_or("the envelope has no turn")?.name;
-            let mut turns = client.turns_at(PartyId(0), &name, question.height, within).await?;
+            let mut turns =
+                client.turns_at(PartyId(0), &name, (question.height, Digest::ZERO), within).await?;
             let turn = turns.pop().ok_or("the block has no such turn")?;
             assert_eq!(turn.envelope.id(), envelope.id());
             turn.result.verify(&client.verifier().epochs())?;
             turn.result.proof
+        }
+        "statement" => {
+            let of = tallyrun_protocol::positions::Holder::Account(ACCOUNT);
+            client.positions(of, None, |_| true, within).await?.proof
         }
         "line" => client.line(PartyId(0), PartyId(1), within).await?.proof,
         "prices" => client.prices(PartyId(0), within).await?.proof,

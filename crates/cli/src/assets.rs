@@ -189,15 +189,16 @@ impl Assets {
     /// What is owed can be more than any account holds.
     pub(crate) fn show_wide(&self, id: AssetId, amount: u128) -> String {
         match self.get(id) {
-            Some(Asset { symbol, decimals: 0, .. }) => format!("{amount} {symbol}"),
-            Some(&Asset { symbol, decimals, .. }) => {
-                let digits = format!("{amount:00$}", usize::from(decimals) + 1);
-                let (whole, fraction) = digits.split_at(digits.len() - usize::from(decimals));
-                format!("{whole}.{fraction} {symbol}")
-            }
+            Some(asset) => format!("{} {}", in_whole_units(amount, asset.decimals), asset.symbol),
             None => format!("{amount} units of asset {id}"),
         }
     }
+}
+
+pub(crate) fn in_whole_units(amount: u128, decimals: u8) -> String {
+    let digits = format!("{amount:00$}", usize::from(decimals) + 1);
+    let (whole, fraction) = digits.split_at(digits.len() - usize::from(decimals));
+    if fraction.is_empty() { whole.into() } else { format!("{whole}.{fraction}") }
 }
 
 /// What stands before and after the point.

@@ -36,7 +36,7 @@ pub(crate) async fn check_drafted(
 ) -> Result<()> {
     check_all_but_the_clock(transaction, is_unchecked, session).await?;
     let Some(ahead_ms) = clock_setting(transaction) else { return Ok(()) };
-    match session.client.account(AccountId(0), session.timeout.min(PATIENCE)).await {
+    match session.client.account(AccountId::NONE, session.timeout.min(PATIENCE)).await {
         Ok(read) => check_clock(ahead_ms, read.proof.checkpoint().time),
         Err(error) => {
             output::note(format!(
@@ -124,7 +124,7 @@ pub(crate) async fn time_for_setting_the_clock(
     session: &Session,
 ) -> Result<Option<Timestamp>> {
     let Some(ahead_ms) = clock_setting(transaction) else { return Ok(None) };
-    let time = session.account(AccountId(0)).await?.proof.checkpoint().time;
+    let time = session.account(AccountId::NONE).await?.proof.checkpoint().time;
     check_clock(ahead_ms, time)?;
     Ok(Some(time))
 }

@@ -23,6 +23,7 @@ mod iso;
 mod key;
 mod keys;
 mod memory;
+mod monitor;
 mod network;
 mod notices;
 mod obligations;
@@ -40,9 +41,11 @@ mod report;
 mod review;
 mod secrets;
 mod send;
+mod service;
 mod session;
 mod settler;
 mod signers;
+mod statement;
 mod table;
 mod tolerance;
 mod transact;
@@ -104,6 +107,7 @@ enum Command {
     #[command(subcommand)]
     Iso(iso::Command),
     Settler(settler::Args),
+    Monitor(monitor::Args),
     Pass(pass::Args),
     /// Make and inspect secret keys
     #[command(subcommand)]
@@ -185,6 +189,7 @@ fn run(command: Command, output: Output) -> Result<Exit> {
         Command::Export(args) => block_on(export::run(args, output)),
         Command::Iso(command) => block_on(iso::run(command, output)),
         Command::Settler(args) => block_on(settler::run(args, output)),
+        Command::Monitor(args) => block_on(monitor::run(args)),
         Command::Pass(args) => pass::run(args, output),
         Command::Keys(command) => keys::run(command, output),
         Command::Genesis(command) => ceremony::run(command, output),

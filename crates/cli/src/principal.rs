@@ -1,7 +1,7 @@
 //! On whose behalf an entry acts, which is whose series or id guards it.
 
 use anyhow::{Context, Result};
-use tallyrun_protocol::{Entry, PartyId, PublicKey, Role, Transaction, api::PartyStatus};
+use tallyrun_protocol::{Entry, PartyId, PublicKey, Role, Transaction};
 
 use crate::session::Session;
 
@@ -13,11 +13,7 @@ pub(crate) async fn among(keys: &[PublicKey], entry: &Entry, session: &Session) 
         founders.filter(|(_, party)| is_given(party.key)).map(|(id, party)| (id, party.role)),
     );
     if parties.len() < keys.len() {
-        let pick = |all: Vec<PartyStatus>| {
-            let given = (0..).map(PartyId).zip(all).filter(|(_, party)| is_given(party.key));
-            given.map(|(id, party)| (id, party.role)).collect()
-        };
-        let listed = session.client.agreed_list("/v1/parties", pick, session.timeout).await;
+        let listed = session.client.agreed_holders(keys, session.timeout).await;
         parties = listed.context("cannot tell whose keys these are")?;
     }
     let (lowest, _) = *parties.first().context("no party has this key; see `tallyrun parties`")?;
@@ -31,8 +27,15 @@ pub(crate) async fn among(keys: &[PublicKey], entry: &Entry, session: &Session) 
 
 async fn of(entry: &Entry, venue: Option<PartyId>, session: &Session) -> Result<Option<PartyId>> {
     Ok(match &entry.transaction {
-        Transaction::Transfer { from, .. } | Transaction::Sweep { from, .. } => {
+        Transaction::Transfer { from, .. }
+        | Transaction::Sweep { from, .. }
+        | Transaction::Redeem { from, .. } => {
             session.account(*from).await?.state.account.map(|account| account.member)
+        }
+        Transaction::OpenAccount { member } => Some(*member),
+        Transaction::Issue { asset, .. } => {
+            let listings = session.client.assets(session.timeout).await?.listings;
+            listings.get(asset.0 as usize).map(|listing| listing.asset.issuer)
         }
         Transaction::Cancel(cancellation) => Some(cancellation.member),
         Transaction::Waive(waiver) => Some(waiver.member),

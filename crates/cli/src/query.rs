@@ -22,6 +22,7 @@ use crate::{
     registry,
     report::{AccountReport, EnvelopeReport},
     session::{Connection, Session},
+    statement,
 };
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
@@ -58,6 +59,7 @@ pub(crate) enum Command {
         #[command(flatten)]
         connection: Connection,
     },
+    Statement(statement::Args),
     Instructions(instructions::list::Args),
     Obligations(obligations::Args),
     Cover(cover::list::Args),
@@ -115,6 +117,7 @@ pub(crate) async fn run(command: Command, output: Output) -> Result<Exit> {
             return notices::wait(awaited, &session, &Assets::current(&session).await, output)
                 .await;
         }
+        Command::Statement(args) => statement::run(args, output).await?,
         Command::Instructions(args) => instructions::list::run(args, output).await?,
         Command::Obligations(args) => obligations::run(args, output).await?,
         Command::Cover(args) => cover::list::run(args, output).await?,

@@ -3,6 +3,7 @@
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
+use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use serde_json::json;
 use tallyrun_client::{Client, Signer};
 use tallyrun_protocol::{PartyId, SecretKey, api::ObligationFilter, development};
@@ -12,6 +13,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::{
     output::{self, Exit, Output},
     parties::Party,
+    service::{Listen, Service},
     session::Connection,
     signers::Signers,
 };
@@ -39,6 +41,8 @@ pub(crate) struct Args {
     #[command(flatten)]
     signers: Signers,
     #[command(flatten)]
+    listen: Listen,
+    #[command(flatten)]
     connection: Connection,
 }
 
@@ -54,6 +58,11 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<Exit> {
 
 async fn settle(mut args: Args, output: Output) -> Result<Infallible> {
     let mut session = args.connection.open_for(&args.signers)?;
+    let metrics = Metrics::new(Service::start(&args.listen, &session.client).await?);
+    let report = |event| {
+        metrics.note(&event);
+        report(event, output);
+    };
     let mut keys = args.signers.given(&session.genesis)?;
     if keys.is_empty() {
         ensure!(session.genesis.is_development(), "give the key to sign with: --key FILE");
@@ -72,9 +81,9 @@ async fn settle(mut args: Args, output: Output) -> Result<Infallible> {
         timeout: session.timeout,
     };
     loop {
-        let Err(error) = settler.run(|event| report(event, output)).await;
+        let Err(error) = settler.run(&report).await;
         ensure!(error.is_forbidden(), error);
-        report(Event::Waiting(error.to_string()), output);
+        report(Event::Waiting(error.to_string()));
         tokio::time::sleep(Duration::from_secs(1)).await;
         // Without `--reader` the first key reads, and it may have been replaced.
         if !args.signers.keys.is_empty() {
@@ -115,8 +124,50 @@ fn development_key() -> SecretKey {
     development::party_key(development::VENUE)
 }
 
+struct Metrics {
+    service: Arc<Service>,
+    members: Gauge,
+    due: Gauge,
+    settled_legs: Counter,
+    refused_legs: Counter,
+    warnings: Counter,
+}
+
+impl Metrics {
+    fn new(service: Arc<Service>) -> Self {
+        Self {
+            members: service
+                .metric("settler_members", "The members that it could act for when it began"),
+            due: service.metric("settler_due", "Obligations that are due, whoever may settle them"),
+            settled_legs: service.metric("settler_settled_legs", "Legs that it has settled"),
+            refused_legs: service
+                .metric("settler_refused_legs", "Legs that the ledger has refused"),
+            warnings: service
+                .metric("settler_warnings", "Times that it has logged leaving something out"),
+            service,
+        }
+    }
+
+    fn note(&self, event: &Event) {
+        match *event {
+            Event::Started { members } => drop(self.members.set(members as i64)),
+            Event::Followed { height, time, due } => {
+                self.due.set(due as i64);
+                self.service.reached(height, time);
+            }
+            Event::Round(Round { settled_legs, refused_legs, .. }) => {
+                self.settled_legs.inc_by(settled_legs as u64);
+                self.refused_legs.inc_by(refused_legs as u64);
+            }
+            Event::Waiting(ref reason) => self.service.waiting(reason),
+            Event::Warning(_) => drop(self.warnings.inc()),
+        }
+    }
+}
+
 fn report(event: Event, output: Output) {
     match event {
+        Event::Followed { .. } => {}
         Event::Started { members: 0 } => {
             output::note(
                 "warning: no member has appointed this key yet; see `tallyrun upkeep appoint`",

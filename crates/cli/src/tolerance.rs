@@ -115,7 +115,7 @@ impl Consent {
         let Session { client, timeout, .. } = session;
         let read = async |least| {
             anyhow::Ok(
-                *client.account_from(AccountId(0), least, *timeout).await?.proof.checkpoint(),
+                *client.account_from(AccountId::NONE, least, *timeout).await?.proof.checkpoint(),
             )
         };
         // Whoever has agreed to a fall may be expelling a thief, and waits only to learn how far it goes.

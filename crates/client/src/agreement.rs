@@ -12,9 +12,11 @@ use futures::{
 };
 use serde::de::DeserializeOwned;
 use tallyrun_protocol::{
-    Checkpoint, Digest, DuePlace, Height, Line, LineFilter, PartyId, PartyName, ValidatorId,
+    Checkpoint, Digest, DuePlace, Height, Line, LineFilter, Party, PartyId, PartyName, PublicKey,
+    Role, ValidatorId,
     api::{
-        ListedObligation, ObligationFilter, PartyStatus, PendingInstruction, PendingSide, Whose,
+        Code, ListedObligation, ObligationFilter, PartyStatus, PendingInstruction, PendingSide,
+        Problem, Whose,
     },
 };
 use tokio::{sync::OnceCell, time::sleep};
@@ -225,11 +227,53 @@ impl Client {
         let panel = Panel::of_any_size(self, within).await?;
         let height = self.min_height();
         let ask = |validator| async move {
-            let listed =
-                self.ask_list::<Vec<PartyStatus>>(validator, "/v1/parties", height).await?;
+            let listed = self.ask_directory(validator, height).await?;
             Ok(Page::whole((0..).map(PartyId).zip(listed.list.iter().map(|party| party.name))))
         };
         Ok(panel.agree(ask).await?.entries)
+    }
+
+    /// The parties that f+1 validators agree have these keys now.
+    pub async fn agreed_holders(
+        &self,
+        keys: &[PublicKey],
+        within: Duration,
+    ) -> Result<Vec<(PartyId, Role)>, AgreementError> {
+        let panel = Panel::of(self, within).await?;
+        let height = self.min_height();
+        let ask = |validator| async move {
+            let height = self.fresh_height(validator, height).await?;
+            let listed = self.ask_directory(validator, height).await?;
+            self.have_proven(validator, listed.height).await?;
+            let parties = (0..).map(PartyId).zip(listed.list);
+            let holders = parties.filter(|(_, party)| keys.contains(&party.key));
+            Ok(Page::whole(holders.map(|(id, party)| (id, party.role))))
+        };
+        Ok(panel.agree(ask).await?.entries)
+    }
+
+    /// Validators of release 0.4.1 have only the full list, which a restricted party may not read.
+    async fn ask_directory(
+        &self,
+        validator: usize,
+        height: Height,
+    ) -> Result<Listed<Vec<Party>>, Failure> {
+        match self.ask_list::<Vec<PartyStatus>>(validator, "/v1/parties", height).await {
+            Err(Failure::Refused(refusal)) if refusal.code == Code::Forbidden => self
+                .ask_list(validator, "/v1/directory", height)
+                .await
+                .map_err(|failure| match failure {
+                    Failure::Refused(Problem { code: Code::NotFound, .. }) => {
+                        Failure::Refused(refusal)
+                    }
+                    other => other,
+                }),
+            listed => {
+                let Listed { height, list } = listed?;
+                let entry = |PartyStatus { name, role, key, .. }| Party { name, role, key };
+                Ok(Listed { height, list: list.into_iter().map(entry).collect() })
+            }
+        }
     }
 
     /// Gives `take` the [obligations](Self::obligations) page by page, until they end or a page ends at a place that

@@ -2,68 +2,28 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use tallyrun_protocol::{
-    Certified, CertifiedBlock, CertifiedGuard, CertifiedResult, CheckpointProof, Digest, Envelope,
-    EnvelopeResult, GuardKey, Height, Notice, OnceId, PartyId, SeriesName, Turn, results_tree,
+    Certified, CertifiedGuard, CertifiedTurn, Digest, GuardKey, Height, OnceId, PartyId,
+    SeriesName, Turn,
+    api::{Code, Problem},
+};
+use tokio::time::Instant;
+
+use crate::{
+    Client, Failure, Question, ReadError, UnparsedBlock,
+    exchange::{TRANSFER, decode},
+    read::{OPEN_PAGES, OPEN_QUESTIONS},
 };
 
-use crate::{Client, ReadError, UnparsedBlock, read::OPEN_QUESTIONS};
-
-/// An envelope whose turn has run, with the proof of that.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CertifiedTurn {
-    pub envelope: Envelope,
-    pub result: CertifiedResult,
-}
-
-impl CertifiedTurn {
-    /// Those of a block that have run and are `wanted`, in order.
-    pub fn all_in(block: &UnparsedBlock, wanted: impl Fn(&Turn) -> bool) -> Vec<Self> {
-        let turns =
-            block.executed().filter(|(envelope, result)| has_run(envelope, result, &wanted));
-        let turns = Vec::from_iter(turns);
-        if turns.is_empty() {
-            return Vec::new();
-        }
-        let notices = Vec::from_iter(block.notices());
-        Self::certify(turns, (&block.results(), &notices), block.proof())
+/// Those of a block's turns that have run and are `wanted`, in order.
+fn turns_in(block: &UnparsedBlock, wanted: impl Fn(&Turn) -> bool) -> Vec<CertifiedTurn> {
+    let has_run = |(envelope, result): &_| CertifiedTurn::has_run(envelope, result, &wanted);
+    let turns = Vec::from_iter(block.executed().filter(has_run));
+    if turns.is_empty() {
+        return Vec::new();
     }
-
-    /// The same for a block that is parsed already.
-    pub fn all_in_parsed(block: &CertifiedBlock, wanted: impl Fn(&Turn) -> bool) -> Vec<Self> {
-        let turns =
-            block.executed().filter(|(envelope, result)| has_run(envelope, result, &wanted));
-        let turns =
-            Vec::from_iter(turns.map(|(envelope, result)| (envelope.clone(), result.clone())));
-        if turns.is_empty() {
-            return Vec::new();
-        }
-        Self::certify(turns, (&block.results, &block.notices), &block.proof)
-    }
-
-    fn certify(
-        turns: Vec<(Envelope, EnvelopeResult)>,
-        (results, notices): (&[EnvelopeResult], &[Notice]),
-        proof: &CheckpointProof,
-    ) -> Vec<Self> {
-        let tree = results_tree(results, notices);
-        let certify = |(envelope, result): (_, EnvelopeResult)| {
-            let leaf = results.partition_point(|other| other.first_index < result.first_index);
-            let (path, proof) = (tree.path(leaf), proof.clone());
-            Self { envelope, result: CertifiedResult { result, path, proof } }
-        };
-        turns.into_iter().map(certify).collect()
-    }
-
-    /// That of its series, once it had run.
-    pub fn head(&self) -> Digest {
-        Turn::head_after(&self.envelope.content().entries)
-    }
-}
-
-fn has_run(envelope: &Envelope, result: &EnvelopeResult, wanted: impl Fn(&Turn) -> bool) -> bool {
-    envelope.content().turn().is_some_and(wanted) && result.previous_turn().is_some()
+    let notices = Vec::from_iter(block.notices());
+    CertifiedTurn::certify(turns, (&block.results(), &notices), block.proof())
 }
 
 impl Client {
@@ -101,7 +61,8 @@ impl Client {
         self.read_state(min_height, OPEN_QUESTIONS, within, ask).await
     }
 
-    /// The turns of a series that ran in one block, in order.
+    /// The turns of a series that ran in one block, in order. A party that may not read blocks gets only the
+    /// one that led to `head`.
     ///
     /// To walk back from the head, begin at the series' height. The first turn of each block names the
     /// height of the [turn before](EnvelopeResult::previous_turn).
@@ -109,10 +70,27 @@ impl Client {
         &self,
         party: PartyId,
         name: &SeriesName,
-        height: Height,
+        (height, head): (Height, Digest),
         within: Duration,
     ) -> Result<Vec<CertifiedTurn>, ReadError> {
-        let block = self.block(height, within).await?;
-        Ok(CertifiedTurn::all_in(&block, |turn| turn.party == party && turn.name == *name))
+        let started = Instant::now();
+        let is_wanted = |turn: &Turn| turn.party == party && turn.name == *name;
+        let ask = |validator| async move {
+            match self.ask_page(validator, (height, 0), 1, started).await {
+                Err(Failure::Refused(Problem { code: Code::Forbidden, .. })) => {
+                    let path = format!("/v1/turns/{head}?height={height}");
+                    let is_about = |turn: &CertifiedTurn| {
+                        turn.envelope.content().turn().is_some_and(is_wanted)
+                            && (turn.result.height(), turn.head()) == (height, head)
+                    };
+                    let question = Question::Get(&path);
+                    let turn =
+                        self.ask_within(TRANSFER, validator, question, None, decode, is_about);
+                    Ok(vec![turn.await?])
+                }
+                page => Ok(turns_in(&page?[0], is_wanted)),
+            }
+        };
+        self.read(false, OPEN_PAGES, within, ask).await
     }
 }

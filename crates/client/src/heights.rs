@@ -16,7 +16,7 @@ impl Client {
     pub async fn present_height(&self, within: Duration) -> Result<Height, ReadError> {
         let last_failure = Mutex::new(None);
         let ask = async |validator| {
-            self.ask_account(validator, AccountId(0), Height(0)).await?;
+            self.ask_account(validator, AccountId::NONE, Height(0)).await?;
             let status = self.ask_status(validator).await?;
             // A quorum has an honest endorser of each certified block, but that may never have got the
             // certificate. It has seen the block, though. A liar's false height costs only its own voice.
@@ -61,7 +61,7 @@ impl Client {
             sleep(patience(within)).await;
             loop {
                 let next = self.0.verifier.memory().height() + 1;
-                if self.account_from(AccountId(0), next, within).await.is_err() {
+                if self.account_from(AccountId::NONE, next, within).await.is_err() {
                     sleep(patience(within)).await;
                 }
             }
@@ -92,7 +92,7 @@ impl Client {
         tokio::select! {
             biased;
             () = by_another => Ok(()),
-            read = self.ask_account(validator, AccountId(0), height) => read.map(drop),
+            read = self.ask_account(validator, AccountId::NONE, height) => read.map(drop),
         }
     }
 

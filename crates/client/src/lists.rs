@@ -148,7 +148,7 @@ impl Client {
         height: Height,
     ) -> Result<(), Failure> {
         if height > self.0.verifier.memory().height() {
-            self.ask_account(validator, AccountId(0), height).await?;
+            self.ask_account(validator, AccountId::NONE, height).await?;
         }
         Ok(())
     }

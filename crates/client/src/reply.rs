@@ -5,7 +5,7 @@ use std::slice;
 use bytes::Bytes;
 use tallyrun_protocol::{
     CertifiedAccount, CertifiedAssets, CertifiedGuard, CertifiedLine, CertifiedNotice,
-    CertifiedPrices, CheckpointProof, ProofError,
+    CertifiedPrices, CertifiedTurn, CheckpointProof, PositionsPage, ProofError,
     api::{Fate, NOTICES_PAGE_BYTES, Status, group::MAX_FATE_BYTES},
 };
 
@@ -82,6 +82,20 @@ impl Reply for Fate {
 }
 
 impl Reply for CertifiedAccount {
+    async fn verify(&mut self, verifier: &Verifier) -> Result<(), Unverified> {
+        Ok(verifier.verify(slice::from_mut(self)).await?)
+    }
+}
+
+impl Reply for PositionsPage {
+    const MAX_BYTES: usize = <CertifiedAssets as Reply>::MAX_BYTES + (32 << 20);
+
+    async fn verify(&mut self, verifier: &Verifier) -> Result<(), Unverified> {
+        Ok(verifier.verify(slice::from_mut(&mut self.positions)).await?)
+    }
+}
+
+impl Reply for CertifiedTurn {
     async fn verify(&mut self, verifier: &Verifier) -> Result<(), Unverified> {
         Ok(verifier.verify(slice::from_mut(self)).await?)
     }

@@ -34,6 +34,8 @@ pub(crate) struct Place {
     checkpoint: Digest,
     /// Whether the database has that block's time. One that was migrated lacks it.
     pub has_time: bool,
+    /// That time, once this exporter has written a block.
+    pub time: Option<Timestamp>,
 }
 
 impl Place {
@@ -55,6 +57,7 @@ impl Place {
             height,
             checkpoint: checkpoint.map_err(|_| Error::OtherHistory(height))?,
             has_time: row.try_get("has_time")?,
+            time: None,
         })
     }
 
@@ -62,7 +65,13 @@ impl Place {
         if next.previous != self.checkpoint {
             return Err(Error::OtherHistory(self.height));
         }
-        Ok(Self { height: next.height, checkpoint: next.id(), has_time: true, ..self })
+        Ok(Self {
+            height: next.height,
+            checkpoint: next.id(),
+            has_time: true,
+            time: Some(next.time),
+            ..self
+        })
     }
 
     /// Stores the time of `block`, if the database stands at it.

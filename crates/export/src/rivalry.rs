@@ -7,7 +7,7 @@ use std::time::Duration;
 use tallyrun_protocol::Height;
 use tokio::time::sleep;
 
-use crate::{Error, Until, batch::Turn, database::Connection, place};
+use crate::{Error, Event, Until, batch::Turn, database::Connection, place};
 
 const SHORTEST_PATIENCE: Duration = Duration::from_secs(1);
 const LONGEST_PATIENCE: Duration = Duration::from_secs(3_600);
@@ -39,7 +39,11 @@ impl Rivalry {
         self.patience = SHORTEST_PATIENCE;
     }
 
-    pub(crate) async fn stand_by(&mut self, connection: &mut Connection) -> Result<(), Error> {
+    pub(crate) async fn stand_by(
+        &mut self,
+        connection: &mut Connection,
+        on_event: &impl Fn(Event),
+    ) -> Result<(), Error> {
         let Some((turn, goal)) = self.turn.zip(self.goal) else { return Ok(()) };
         let mut seen = None;
         loop {
@@ -58,6 +62,7 @@ impl Rivalry {
                 self.patience = (self.patience * 2).min(LONGEST_PATIENCE);
                 return Ok(());
             }
+            on_event(Event::StandingBy { height });
             sleep(self.patience).await;
         }
     }

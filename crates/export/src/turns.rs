@@ -17,7 +17,7 @@ pub(crate) fn rows(run: &[Kept]) -> String {
     let mut rows = String::new();
     for kept in run {
         let time = Time(kept.block.proof.checkpoint().time);
-        for turn in CertifiedTurn::all_in_parsed(&kept.block, |turn| kept.keeps(turn.party)) {
+        for turn in CertifiedTurn::all_in(&kept.block, |turn| kept.keeps(turn.party)) {
             let Turn { party, name, after, .. } =
                 turn.envelope.content().turn().expect("it begins with a turn");
             let (name, head) = (Text(name.as_str()), turn.head());

@@ -107,7 +107,7 @@ impl<'a> Guards<'a> {
         require(turn.after == before.head, Outcome::OutOfTurn)?;
         if before.turns == 0 {
             let record = books.registry().record(turn.party);
-            require(record.accounts < record.quotas.accounts, Outcome::AccountsQuota)?;
+            require(record.accounts_used() < record.quotas.accounts, Outcome::AccountsQuota)?;
             self.begun.push(turn.party);
         }
         let series = Series { head: guard.digest, turns: before.turns + 1, height };
@@ -155,7 +155,7 @@ impl<'a> Guards<'a> {
         (height, now): (Height, Timestamp),
     ) {
         for &party in &self.begun {
-            books.registry_mut().record_mut(party).accounts += Series::ACCOUNTS;
+            books.registry_mut().record_mut(party).series += 1;
         }
         for of_envelope in self.running.chunk_by(|one, next| one.0 == next.0) {
             let place = of_envelope[0].0;

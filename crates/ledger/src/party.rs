@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use tallyrun_protocol::{
-    Party, PartyId, PartyName, PublicKey, Quotas, Role, Timestamp, ValidatorId,
+    Party, PartyId, PartyName, PublicKey, Quotas, Role, Series, Timestamp, ValidatorId,
     api::{MandateStatus, PartyStatus},
 };
 
@@ -61,6 +61,9 @@ pub(crate) struct PartyRecord {
     /// How many of its venues may settle, which follows from the appointments.
     #[serde(skip)]
     pub settlers: u32,
+    /// It follows from the guards. It is kept apart from `accounts`, by which a statement proves itself whole.
+    #[serde(skip)]
+    pub series: u64,
 }
 
 impl PartyRecord {
@@ -82,7 +85,13 @@ impl PartyRecord {
             recovery_meter: Meter::default(),
             obligations: 0,
             settlers: 0,
+            series: 0,
         }
+    }
+
+    /// Of its quota of accounts.
+    pub(crate) fn accounts_used(&self) -> u64 {
+        self.accounts + self.series * Series::ACCOUNTS
     }
 
     /// Of its quota of instructions.
@@ -105,8 +114,8 @@ impl PartyRecord {
     }
 
     pub(crate) fn status(&self, mandates: Vec<MandateStatus>, now: Timestamp) -> PartyStatus {
-        let Self { role, key, suspended, recovery_key, quotas, accounts, holdings, assets, .. } =
-            *self;
+        let Self { role, key, suspended, recovery_key, quotas, holdings, assets, .. } = *self;
+        let accounts = self.accounts_used();
         let work_per_day = self.meter.used(now, quotas.work_per_day);
         let used = Quotas { accounts, holdings, assets, instructions: self.kept(), work_per_day };
         PartyStatus {

@@ -88,6 +88,7 @@ pub(crate) fn deal(
     let registry = Writer::new(Arc::new(Registry::new(&genesis)?));
     let releases = Releases::default();
     let post = Post { links: links.clone(), releases: releases.reader(), epochs: known.clone() };
+    let witness = Arc::new(crate::sync::twins::Witness::new(post.clone()));
     let latest = Arc::<Mutex<Latest>>::default();
 
     let sigverify = Arc::new(SigVerify::new(&genesis, &config.execution)?);
@@ -104,6 +105,7 @@ pub(crate) fn deal(
             config: reloader.config.reader(),
             epochs: known.clone(),
             judge: Judge::new(identity.clone(), history.clone()).into(),
+            witness: witness.clone(),
             links: links.clone(),
             node_status: node_status.reader(),
             ordering: ordering.clone(),
@@ -144,6 +146,7 @@ pub(crate) fn deal(
             post: post.clone(),
             node_status,
             releases,
+            witness,
             stop: stop.clone(),
             sigverify: sigverify.clone(),
             execution_queue: execution_queue.clone(),

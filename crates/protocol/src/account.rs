@@ -10,6 +10,11 @@ use crate::{
     record::{self, Record},
 };
 
+impl AccountId {
+    /// No ledger has this account. Reading it proves a recent height and shows nobody's balances.
+    pub const NONE: Self = Self(1 << 32);
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Holding {
     pub asset: AssetId,

@@ -43,6 +43,10 @@ pub struct RegistryOutline {
 }
 
 impl RegistryOutline {
+    pub fn content_of(bytes: &[u8]) -> Digest {
+        Digest::of_bytes("registry-content", bytes)
+    }
+
     pub fn digest(&self) -> Digest {
         Digest::of("registry", self)
     }

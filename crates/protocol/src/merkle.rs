@@ -64,9 +64,13 @@ impl Tree {
         self.levels.last().and_then(|top| top.first()).copied().unwrap_or(Digest::ZERO)
     }
 
+    /// From the leaves up.
+    pub fn levels_below_root(&self) -> &[Vec<Digest>] {
+        &self.levels[..self.levels.len() - 1]
+    }
+
     pub fn path(&self, index: usize) -> Path {
-        let below_root = &self.levels[..self.levels.len() - 1];
-        let siblings = below_root.iter().zip(0..).map(|(level, depth)| {
+        let siblings = self.levels_below_root().iter().zip(0..).map(|(level, depth)| {
             let at = index / ARITY.pow(depth);
             std::array::from_fn(|nth| {
                 let sibling = at - at % ARITY + nth + usize::from(nth >= at % ARITY);

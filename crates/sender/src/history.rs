@@ -244,15 +244,18 @@ impl Sender<'_> {
         }
         let archived = self.archived(series, head).await?;
         let Some(height) = height.filter(|_| archived.is_none()) else { return Ok(archived) };
-        *at_hand =
-            match self.client.turns_at(series.party, &series.name, height, self.timeout).await {
-                Err(ReadError::Refused(why) | ReadError::TimedOut(Some(Failure::Refused(why))))
-                    if why.code == Code::Pruned =>
-                {
-                    return Ok(None);
-                }
-                turns => turns?,
-            };
+        *at_hand = match self
+            .client
+            .turns_at(series.party, &series.name, (height, head), self.timeout)
+            .await
+        {
+            Err(ReadError::Refused(why) | ReadError::TimedOut(Some(Failure::Refused(why))))
+                if why.code == Code::Pruned =>
+            {
+                return Ok(None);
+            }
+            turns => turns?,
+        };
         Ok(Some(take(at_hand).with_context(|| format!("block {height} lacks the turn {head}"))?))
     }
 

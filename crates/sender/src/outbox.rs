@@ -278,7 +278,7 @@ impl Outbox {
 /// No person need look at the turns of another copy, since its keys say all that matters.
 async fn make_whole(sender: &Sender<'_>, journal: &mut Journal<Keyed>) -> Result<(), Stop> {
     if sender.check_epochs(journal).is_err() {
-        sender.client.account(AccountId(0), sender.timeout).await?;
+        sender.client.account(AccountId::NONE, sender.timeout).await?;
     }
     loop {
         match sender.resolve(journal).await {

@@ -94,7 +94,7 @@ impl<'a> Sender<'a> {
     pub async fn has_turns(&self) -> Result<bool, Stop> {
         let is_known_to = || self.client.committee().record().protocol >= series::FIRST_PROTOCOL;
         if !is_known_to() {
-            self.client.account(AccountId(0), self.timeout).await?;
+            self.client.account(AccountId::NONE, self.timeout).await?;
         }
         Ok(is_known_to())
     }
@@ -165,7 +165,7 @@ impl<'a> Sender<'a> {
         if journal.sent.in_doubt().next().is_none() {
             return self.follow_head(journal, floor).await;
         }
-        let now = self.client.account_from(AccountId(0), floor, self.timeout).await?;
+        let now = self.client.account_from(AccountId::NONE, floor, self.timeout).await?;
         self.follow_head(journal, now.height()).await?;
         let envelopes = journal.sent.in_doubt().filter_map(Batch::envelope);
         let last_expiry = envelopes.map(|envelope| envelope.content().expiry).max();

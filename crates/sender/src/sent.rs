@@ -1,10 +1,14 @@
 //! What a journal says of the entries that it has sent.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::{HashMap, VecDeque},
+    sync::Arc,
+};
 
 use anyhow::{Context, Result, ensure};
 use tallyrun_protocol::{
     CertifiedResult, CheckpointProof, Digest, Envelope, Epoch, Epochs, Height, Outcome, Timestamp,
+    Transaction,
 };
 
 use crate::{Batch, SeriesId};
@@ -45,6 +49,8 @@ pub(crate) struct Ran {
     /// Of a turn.
     pub head: Option<Digest>,
     pub result: Option<Arc<CertifiedResult>>,
+    /// The entries that can create an id, by their places among those after the turn.
+    creators: Vec<(u32, Transaction)>,
 }
 
 /// A turn that was signed, and follows the last that ran or another of these.
@@ -139,6 +145,23 @@ impl Sent {
         })
     }
 
+    /// The id that each entry has created, by the height and the index of its [`Fate`].
+    pub fn created_ids(&self) -> HashMap<(Height, u32), u64> {
+        let mut ids = HashMap::new();
+        for ran in &self.ran {
+            let Some(certified) = &ran.result else { continue };
+            let (result, turns) = (&certified.result, u32::from(ran.head.is_some()));
+            let places = ran.creators.iter().filter_map(|(place, transaction)| {
+                let outcome = result.outcomes[(turns + place) as usize];
+                let index = result.first_index + turns + place;
+                transaction.creates_an_id(outcome).then_some((certified.height(), index))
+            });
+            // A turn's own is the first.
+            ids.extend(places.zip(result.created.iter().copied().skip(turns as usize)));
+        }
+        ids
+    }
+
     fn fate_in_doubt(&self, beyond: usize) -> Option<Fate> {
         let mut left = beyond.checked_sub(self.gap.unwrap_or(0))?;
         for batch in self.in_doubt() {
@@ -228,7 +251,13 @@ impl Sent {
     }
 
     fn add(&mut self, batch: Batch, result: Option<CertifiedResult>) -> Batch {
+        let can_create = |transaction: &Transaction| {
+            [Outcome::Settled, Outcome::Pending].iter().any(|&it| transaction.creates_an_id(it))
+        };
+        let creators =
+            (0..).zip(batch.entries()).filter(|(_, entry)| can_create(&entry.transaction));
         self.ran.push(Ran {
+            creators: creators.map(|(place, entry)| (place, entry.transaction.clone())).collect(),
             first: self.entries,
             head: batch.head(),
             result: result.map(Arc::new),

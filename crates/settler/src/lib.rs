@@ -35,7 +35,7 @@ mod window;
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use tallyrun_client::{AgreementError, Client, Failure, ReadError, SignError, Signer};
-use tallyrun_protocol::{Outcome, PartyId, api::Code};
+use tallyrun_protocol::{Height, Outcome, PartyId, Timestamp, api::Code};
 use tokio::time::sleep;
 
 use crate::shift::Shift;
@@ -58,6 +58,8 @@ pub struct Settler {
 pub enum Event {
     /// It has begun, and may act for so many members.
     Started { members: usize },
+    /// It has seen this block, after which so many obligations are due.
+    Followed { height: Height, time: Timestamp, due: usize },
     /// A block has results of its envelopes.
     Round(Round),
     /// Something has failed that may recover.

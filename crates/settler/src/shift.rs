@@ -69,7 +69,7 @@ impl<'a> Shift<'a> {
     ) -> Result<Self, Error> {
         let timeout = settler.timeout;
         let refreshed = Instant::now();
-        let any_account = settler.client.account(AccountId(0), timeout).await?;
+        let any_account = settler.client.account(AccountId::NONE, timeout).await?;
         let start = *any_account.proof.checkpoint();
         let due = settler.client.agreed_due(&start, timeout).await?;
         let mut follower = settler.client.follow(start.height + 1, 0);
@@ -200,7 +200,7 @@ impl<'a> Shift<'a> {
         loop {
             if self.refreshed.elapsed() > FRESH / 2 {
                 let asked = Instant::now();
-                self.settler.client.account(AccountId(0), self.settler.timeout).await?;
+                self.settler.client.account(AccountId::NONE, self.settler.timeout).await?;
                 self.catch_up(on_event).await?;
                 self.refreshed = asked;
             }
@@ -329,6 +329,8 @@ impl<'a> Shift<'a> {
             Some((envelope, result))
         });
         self.view.observe(block.checkpoint(), others, block.notices());
+        let View { height, time, .. } = self.view;
+        on_event(Event::Followed { height, time, due: self.view.due.len() });
         if !own.is_empty() {
             let mut round = Round { due: self.view.due.len(), ..Round::default() };
             for result in own {

@@ -124,6 +124,12 @@ impl Guards {
         self.line(slot).expect("the slot is in use")
     }
 
+    /// A party comes once for each of its series.
+    pub(crate) fn parties_of_series(&self) -> impl Iterator<Item = PartyId> {
+        let lines = self.pages.iter().flat_map(|lines| lines.iter().flatten());
+        lines.filter(|line| line.record.series().is_some()).map(|line| line.party)
+    }
+
     pub(crate) fn find(&self, key: GuardKey) -> Option<GuardRecord> {
         self.by_key.get(&key).map(|&slot| self.get(slot).record)
     }

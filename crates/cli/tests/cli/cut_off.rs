@@ -23,6 +23,9 @@ use tokio::{net::TcpListener, runtime::Runtime};
 
 use crate::shell::Shell;
 
+/// What a client reads to prove a height.
+const NO_ACCOUNT: &str = "/v1/accounts/18446744073709551615";
+
 #[derive(Deserialize)]
 struct Params {
     min_height: Option<Height>,
@@ -31,7 +34,7 @@ struct Params {
 /// Takes validator 0's place in the network's file, and repeats its present answers until it is dropped.
 pub(crate) fn freeze_the_first(shell: &Shell) -> Runtime {
     let url = shell.validators()[0]["api"].as_str().unwrap().to_owned();
-    let answers = ["/v1/assets", "/v1/accounts/0", "/v1/motions", "/v1/epochs"]
+    let answers = ["/v1/assets", "/v1/accounts/0", NO_ACCOUNT, "/v1/motions", "/v1/epochs"]
         .map(|it| (it, fetch(&url, it)));
     let height = codec::decode::<CertifiedAccount>(&answers[1].1).unwrap().height();
     let behind = || {

@@ -44,7 +44,7 @@ fn client_of(
             Answer::Never
         } else if path.starts_with("/v1/accounts") {
             let proof = chain.blocks[height as usize - 1].proof.clone();
-            let id = if path.starts_with("/v1/accounts/0") { AccountId(0) } else { ACCOUNT };
+            let id = AccountId(path.split(['/', '?']).nth(3).unwrap().parse().unwrap());
             Answer::of(&CertifiedAccount { proof, ..chain.account(id) })
         } else if path.starts_with("/v1/members") {
             Answer::List(Height(height), vec![0])

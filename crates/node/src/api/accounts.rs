@@ -12,6 +12,7 @@ use tokio::time::{sleep, timeout_at};
 use super::{
     extract::{Caller, Path, Query, TimeoutMs},
     history,
+    passes::Restricted,
     reply::Reply,
 };
 use crate::{
@@ -28,9 +29,13 @@ pub(crate) struct Params {
 
 pub(crate) async fn read(
     caller: Caller,
+    restricted: Option<axum::Extension<Restricted>>,
     Path(id): Path<AccountId>,
     Query(params): Query<Params>,
 ) -> Reply {
+    if restricted.is_some() && id != AccountId::NONE {
+        Err(Restricted::refusal())?;
+    }
     let prove = move |state: &State| {
         let proof = state.prove(id);
         let listed = proof.account.as_ref().map_or(0, |it| it.holdings.len() + it.held.len());

@@ -24,6 +24,14 @@ pub(crate) async fn parties(caller: Caller, Query(params): Query<Params>) -> Rep
     .await
 }
 
+/// The same without what they do.
+pub(crate) async fn directory(caller: Caller, Query(params): Query<Params>) -> Reply {
+    read(&caller, params, registry, |registry, _| {
+        caller.format.reply(&Vec::from_iter(registry.directory()))
+    })
+    .await
+}
+
 pub(crate) async fn governors(caller: Caller, Query(params): Query<Params>) -> Reply {
     read(&caller, params, registry, |it, _| caller.format.reply(it.governors())).await
 }

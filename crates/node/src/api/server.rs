@@ -63,6 +63,7 @@ pub(crate) fn serve(
         let connections =
             Connections::new(shared.config.api.limits.clone(), shared.metrics.limited.clone());
         let own_address = connections.new_address(None);
+        tokio::spawn(super::passes::report_unknown_overseers(shared.clone()));
         tokio::spawn(accept(tokio::net::TcpListener::from_std(socket)?, server, connections));
         tokio::select! {
             () = shared.stop.cancelled() => Ok(()),

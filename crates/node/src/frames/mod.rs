@@ -9,4 +9,5 @@ pub(crate) mod dialect;
 pub(crate) mod packed;
 pub(crate) mod peer_message;
 pub(crate) mod post;
+pub(crate) mod sign_of_life;
 pub mod snapshots;

@@ -14,6 +14,7 @@ use super::{
     columns::Columns,
     dialect::Dialect,
     packed::Packed,
+    sign_of_life::SignOfLife,
     snapshots::{Reply, Request},
 };
 
@@ -37,7 +38,8 @@ pub enum PeerMessage {
     Packed(Packed),
     /// In place of [`Message::Batch`].
     Columns(Epoch, Box<Columns>),
-    /// The same, in the made-up protocol version. A new kind goes above this one.
+    SignOfLife(SignOfLife),
+    /// In place of a batch, in the made-up protocol version. A new kind goes above this one.
     #[cfg(feature = "next-protocol")]
     CompactBatch(Epoch, Box<crate::frames::compact_batch::CompactBatch>),
 }
@@ -82,7 +84,7 @@ impl PeerMessage {
             | Self::BackfillReply(_)
             | Self::Release(_)
             | Self::Packed(_) => Dialect::Release0_4,
-            Self::Columns(..) => Dialect::Release0_5,
+            Self::Columns(..) | Self::SignOfLife(_) => Dialect::Release0_5,
             #[cfg(feature = "next-protocol")]
             Self::CompactBatch(..) => Dialect::Release0_5,
         }
@@ -107,9 +109,11 @@ impl PeerMessage {
             }
             #[cfg(feature = "next-protocol")]
             Ok((Kind::CompactBatch, _)) => true,
-            Ok((Kind::SnapshotRequest | Kind::BackfillRequest | Kind::Release, _)) | Err(_) => {
-                false
-            }
+            Ok((
+                Kind::SnapshotRequest | Kind::BackfillRequest | Kind::SignOfLife | Kind::Release,
+                _,
+            ))
+            | Err(_) => false,
         };
         is_load && frame.len() <= Message::MAX_LOAD_BYTES
     }

@@ -142,6 +142,10 @@ impl Identity {
             self.genesis.is_development() || development.delays == DelayProfile::None,
             "only a development network can have delays; remove `development.delays`"
         );
+        ensure!(
+            self.genesis.is_development() || !development.allow_twins,
+            "only a development network can have twins; remove `development.allow_twins`"
+        );
         let own_key = self.keys_for(epoch).identity.public();
         let roster = epoch.seats.iter().enumerate().map(|(id, seat)| {
             let address = seat.address.as_ref().or(addresses.get(id))?.clone();

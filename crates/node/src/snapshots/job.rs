@@ -14,6 +14,12 @@ pub(crate) struct Job<T> {
     pub wanted: Wanted,
 }
 
+impl<T> Job<T> {
+    pub(super) fn new(contents: T, block: &Arc<ExecutedBlock>, wanted: &Arc<()>) -> Self {
+        Self { contents, block: block.clone(), wanted: Wanted(Arc::downgrade(wanted)) }
+    }
+}
+
 /// It dangles once execution has stopped, or gone on from another state. The block then gets no proof, and
 /// a snapshot would keep the old state in memory.
 #[derive(Clone)]

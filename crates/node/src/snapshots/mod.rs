@@ -4,6 +4,7 @@
 //! `writer` writes a snapshot, puts it in the `store` once it is certified, and prunes the history behind
 //! it. The `delta_writer` writes the deltas.
 
+pub(crate) mod closings;
 pub(crate) mod delta_writer;
 mod job;
 pub(crate) mod loans;

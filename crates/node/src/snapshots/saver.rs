@@ -2,19 +2,22 @@
 
 use std::{
     sync::{Arc, mpsc},
-    time::Instant,
+    thread,
+    time::{Duration, Instant},
 };
 
 use tallyrun_executor::Team;
 use tallyrun_protocol::{Checkpoint, ValidatorId};
 use tallyrun_state::{Delta, State};
 
-use super::{Job, SnapshotStore, delta_writer, job::Wanted, schedule::Schedule, writer};
+use super::{Job, SnapshotStore, delta_writer, schedule::Schedule, writer};
 use crate::{certification::ExecutedBlock, setup::config::History};
 
 /// While the writer has no room for a delta, its changes go into the next. After so many times they are
 /// dropped, to bound memory, and no delta counts until the next snapshot.
 const MAX_PUT_OFF: u32 = 3;
+/// The writer notices after every few megabytes that a snapshot is no longer wanted.
+const MAX_WAIT_FOR_WRITER: Duration = Duration::from_millis(500);
 
 /// The ways to the two writers.
 pub(crate) struct Writers {
@@ -28,8 +31,11 @@ pub(crate) struct Saver {
     store: Arc<SnapshotStore>,
     schedule: Schedule,
     put_off: u32,
-    /// See [`Wanted`].
+    /// See [`Wanted`](super::job::Wanted).
     wanted: Arc<()>,
+    /// The same for snapshots, which a day's close can displace.
+    snapshots_wanted: Arc<()>,
+    last_was_a_close: bool,
 }
 
 impl Saver {
@@ -45,7 +51,15 @@ impl Saver {
         }
         let base = store.newest_below(start.height + 1).map(|base| base.checkpoint().time);
         let schedule = Schedule::new(settings, who, &start, base, Instant::now());
-        Self { writers, store, schedule, put_off: 0, wanted: Arc::default() }
+        Self {
+            writers,
+            store,
+            schedule,
+            put_off: 0,
+            wanted: Arc::default(),
+            snapshots_wanted: Arc::default(),
+            last_was_a_close: false,
+        }
     }
 
     /// To be asked as soon as a block has been executed, so that none is ever undone for a delta.
@@ -66,7 +80,7 @@ impl Saver {
         state: &mut State,
     ) {
         self.schedule.delta_was_due(&block.checkpoint);
-        let job = self.job(delta, block);
+        let job = Job::new(delta, block, &self.wanted);
         self.put_off += 1;
         if self.writers.deltas.try_send(job).is_ok() || self.put_off > MAX_PUT_OFF {
             state.log_changes_above(block.checkpoint.height);
@@ -80,17 +94,38 @@ impl Saver {
     }
 
     /// `block` is the state's last.
-    pub(crate) fn save_snapshot(&self, block: &Arc<ExecutedBlock>, state: &mut State) {
+    pub(crate) fn save_snapshot(&mut self, block: &Arc<ExecutedBlock>, state: &mut State) {
+        self.begin_snapshot(block, state, false);
+    }
+
+    /// The same for the last block of a day. No other will do, so an ordinary snapshot gives way to it.
+    pub(crate) fn save_close(&mut self, block: &Arc<ExecutedBlock>, state: &mut State) {
+        if state.has_snapshot() && !self.last_was_a_close {
+            self.snapshots_wanted = Arc::default();
+            let asked = Instant::now();
+            while state.has_snapshot() && asked.elapsed() < MAX_WAIT_FOR_WRITER {
+                thread::sleep(Duration::from_millis(2));
+            }
+        }
+        if state.has_snapshot() {
+            let height = block.checkpoint.height.0;
+            tracing::warn!(
+                height,
+                "a day's close is not kept: the last snapshot is still being written"
+            );
+        }
+        self.begin_snapshot(block, state, true);
+    }
+
+    fn begin_snapshot(&mut self, block: &Arc<ExecutedBlock>, state: &mut State, is_close: bool) {
         let Some(snapshot) = state.snapshot() else { return };
         if state.logs_changes_above().is_none() {
             state.log_changes_above(block.checkpoint.height);
         }
+        self.last_was_a_close = is_close;
+        let job = Job::new(writer::Begun { snapshot, is_close }, block, &self.snapshots_wanted);
         // The writer is gone only when the validator is stopping.
-        let _ = self.writers.snapshots.send(self.job(snapshot, block));
-    }
-
-    fn job<T>(&self, contents: T, block: &Arc<ExecutedBlock>) -> Job<T> {
-        Job { contents, block: block.clone(), wanted: Wanted(Arc::downgrade(&self.wanted)) }
+        let _ = self.writers.snapshots.send(job);
     }
 
     /// They give up what they have of this state.

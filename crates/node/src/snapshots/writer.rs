@@ -12,12 +12,13 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use tallyrun_protocol::{Genesis, Height};
 use tallyrun_state::Snapshot;
 use tallyrun_store::Disk;
 
 use super::{
+    closings::Closings,
     sealer::Sealer,
     store::{Origin, SnapshotStore},
 };
@@ -25,7 +26,13 @@ use crate::{certification::Certification, runtime::published, setup::config::Con
 
 const PRUNING_PERIOD: Duration = Duration::from_secs(1);
 
-pub(crate) type Job = super::Job<Snapshot>;
+pub(crate) type Job = super::Job<Begun>;
+
+pub(crate) struct Begun {
+    pub snapshot: Snapshot,
+    /// Whether it is of the last block of a day.
+    pub is_close: bool,
+}
 
 /// What this thread shares with others.
 pub(crate) struct Handles {
@@ -96,7 +103,8 @@ impl SnapshotWriter {
         self.rest(time)
     }
 
-    fn keep(&mut self, Job { contents: snapshot, block, wanted }: Job) -> Result<()> {
+    fn keep(&mut self, Job { contents, block, wanted }: Job) -> Result<()> {
+        let Begun { snapshot, is_close } = contents;
         let (started, height) = (Instant::now(), block.checkpoint.height);
         let draft = self.shared.snapshot_store.make_room(Origin::Own)?;
         self.check_room()?;
@@ -127,6 +135,13 @@ impl SnapshotWriter {
         }
         let took_ms = started.elapsed().as_millis();
         tracing::info!(height = height.0, took_ms, "saved a snapshot");
+        if is_close {
+            let saved = self.shared.snapshot_store.newest_below(height + 1);
+            let saved = saved.filter(|saved| saved.checkpoint().height == height);
+            let saved = saved.context("a snapshot from peers has overtaken a day's close")?;
+            Closings::of(&self.shared.config).add(&saved).context("cannot keep a day's close")?;
+            tracing::info!(height = height.0, "kept a day's close");
+        }
         Ok(())
     }
 
@@ -236,7 +251,8 @@ mod tests {
         let ((jobs, begun), execution) = (mpsc::channel(), Arc::new(()));
         let block = ExecutedBlock::stored(state.checkpoint(), Default::default()).into();
         let wanted = Wanted(Arc::downgrade(&execution));
-        jobs.send(Job { contents: state.snapshot().unwrap(), block, wanted }).unwrap();
+        let contents = Begun { snapshot: state.snapshot().unwrap(), is_close: false };
+        jobs.send(Job { contents, block, wanted }).unwrap();
         let writer = thread::spawn(|| SnapshotWriter::new(shared, sealer, begun).run());
         let started = Instant::now();
         while store.reader().floor() < Height(20) {

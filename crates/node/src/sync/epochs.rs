@@ -23,7 +23,7 @@ use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use rand::seq::SliceRandom;
 use tallyrun_admission::room::NodeStatus;
 use tallyrun_net::LinkStatus;
-use tallyrun_protocol::{Epoch, EpochChange, Epochs, ValidatorId, codec};
+use tallyrun_protocol::{Digest, Epoch, EpochChange, Epochs, ValidatorId, codec};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream, lookup_host},
@@ -40,7 +40,10 @@ use crate::{
     runtime::published::Reader,
     setup::config::Config,
     setup::peer_epochs::{Exchange, PATIENCE, PAUSE, addresses, ask},
-    sync::rival_ends::{self, Judge},
+    sync::{
+        rival_ends::{self, Judge},
+        twins::{self, Witness},
+    },
 };
 
 /// One peer is asked in each period, and a few while nothing commits.
@@ -57,6 +60,8 @@ const HANDED_BYTES_PER_SECOND: u32 = 16 << 10;
 const MAX_HANDED_BYTES: u64 = 257 << 10;
 /// A room's queue stands still for this long before a page is checked, which is some times what that takes.
 const CHECK_PAUSE: Duration = Duration::from_millis(10);
+/// The same before a peer is asked for a sign of life, which takes it a signature.
+const SIGN_PAUSE: Duration = Duration::from_millis(2);
 /// How many connections strangers can make a node hold. The seats have as many, and one for each host.
 const PLACES: usize = 64;
 /// What strangers together can make a node send, and the seats as much again. A full page for
@@ -71,6 +76,7 @@ pub(crate) struct Handles {
     pub config: Reader<Arc<Config>>,
     pub epochs: Reader<Epochs>,
     pub judge: Arc<Judge>,
+    pub witness: Arc<Witness>,
     pub links: tallyrun_net::Sender,
     pub node_status: Reader<NodeStatus>,
     pub ordering: Mailbox,
@@ -117,8 +123,14 @@ async fn serve(shared: &Handles, listener: TcpListener, seat_hosts: &RefCell<BTr
         // If it takes too long, the asker will try another node, or again.
         room.admit(host, places, |queues| {
             let judge = (shared.judge.clone(), shared.config.lock().clone());
-            let answer =
-                answer(socket, shared.epochs.clone(), shared.ordering.clone(), judge, queues);
+            let answer = answer(
+                socket,
+                shared.epochs.clone(),
+                shared.ordering.clone(),
+                judge,
+                shared.witness.clone(),
+                queues,
+            );
             tokio::spawn(timeout(PATIENCE, answer)).abort_handle()
         });
         // Those that have been let in get their turn before the next can displace them.
@@ -169,6 +181,7 @@ async fn answer(
     epochs: Reader<Epochs>,
     ordering: Mailbox,
     (judge, config): (Arc<Judge>, Arc<Config>),
+    witness: Arc<Witness>,
     queues: Queues,
 ) -> io::Result<()> {
     let mut network = [0; 32];
@@ -187,6 +200,14 @@ async fn answer(
             judge.hear(&codec::decode::<Vec<_>>(&ends).unwrap_or_default(), &config, &known);
         }
         return Ok(());
+    } else if network == twins::greeting(id).0 {
+        let mut nonce = Digest::ZERO;
+        socket.read_exact(&mut nonce.0).await?;
+        let turn = (queues.host.lock().await, queues.room.lock().await);
+        sleep(SIGN_PAUSE).await;
+        drop(turn);
+        let Ok(seat) = after.0.try_into().map(ValidatorId) else { return Ok(()) };
+        return witness.answer(&mut socket, seat, nonce).await;
     } else if network != id.0 {
         return Ok(());
     }

@@ -10,3 +10,4 @@ mod rationing;
 pub(crate) mod replies;
 pub(crate) mod rival_ends;
 pub(crate) mod snapshots;
+pub(crate) mod twins;

@@ -367,6 +367,10 @@ impl Maker<'_> {
                 "a piece of a snapshot as long as a frame",
                 PeerMessage::SnapshotReply(snapshots::Reply::Piece(piece)),
             ),
+            other(
+                "a request for a sign of life",
+                PeerMessage::SignOfLife(tallyrun_node::SignOfLife::Wanted { nonce: Digest::ZERO }),
+            ),
             other("a page of history as long as a frame", PeerMessage::BackfillReply(parts)),
             other(
                 "a release whose name is as long as a frame",

@@ -77,6 +77,10 @@ impl Manifest {
         }
     }
 
+    pub(super) fn summary(&self) -> StateSummary {
+        self.preface.summary
+    }
+
     pub(super) fn to_bytes(&self) -> Vec<u8> {
         let bytes = codec::encode(self);
         self.with_tail(bytes)

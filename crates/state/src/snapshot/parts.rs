@@ -147,10 +147,12 @@ impl Readers {
         let obligations = obligations.finish();
         registry.restore_clearing(appointments.finish(), obligations.iter());
         registry.cover = cover.finish();
+        let guards = guards.finish();
+        registry.restore_series(guards.parties_of_series());
         let mut accounts = accounts.finish(instructions.finish(), registry);
         accounts.sums = obligations.sums();
         accounts.obligations = obligations;
-        accounts.guards = guards.finish();
+        accounts.guards = guards;
         let seen = seen.finish(checkpoint.time);
         State::assemble(network, checkpoint, manifest.ancestry, accounts, seen)
     }

@@ -8,6 +8,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
+use tallyrun_protocol::PartyName;
 
 use super::share_of_cores;
 
@@ -19,6 +20,9 @@ pub struct Api {
     pub urls: Vec<String>,
     pub threads: NonZeroUsize,
     pub readers: Readers,
+    /// The venues and issuers that read everything although `readers` is `members`.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub overseers: Vec<PartyName>,
     /// Without it the API is plain HTTP.
     pub tls: Option<Tls>,
     pub limits: Limits,
@@ -31,6 +35,7 @@ impl Default for Api {
             urls: Vec::new(),
             threads: share_of_cores(4),
             readers: Readers::Anyone,
+            overseers: Vec::new(),
             tls: None,
             limits: Limits::default(),
         }
@@ -44,6 +49,8 @@ pub enum Readers {
     Anyone,
     /// Parties, governors and validators, by their passes.
     Parties,
+    /// The same, but a venue or an issuer that is no overseer reads only what proves its own envelopes.
+    Members,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

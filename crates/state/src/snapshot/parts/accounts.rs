@@ -7,7 +7,7 @@ use std::time::Instant;
 use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 use serde::{Deserialize, Serialize};
 use tallyrun_ledger::Registry;
-use tallyrun_protocol::Digest;
+use tallyrun_protocol::{Digest, merkle};
 
 use super::{Chunks, PartReader, Patches, Vetting, segment_chunk, segment_patch};
 use crate::State;
@@ -40,7 +40,11 @@ impl Digests {
     /// another length has no root.
     pub(crate) fn root(&self) -> Option<Digest> {
         let is_whole = self.segments.len() == segments_for(self.count);
-        is_whole.then(|| top_tree(self.segments.clone()).root())
+        is_whole.then(|| self.top_tree().root())
+    }
+
+    pub(crate) fn top_tree(&self) -> merkle::Tree {
+        top_tree(self.segments.clone())
     }
 }
 
@@ -102,7 +106,7 @@ impl Drop for Writer {
     }
 }
 
-pub(super) struct Reader {
+pub(crate) struct Reader {
     digests: Digests,
     /// How many assets there are, which bounds the size of an account.
     assets: usize,
@@ -113,7 +117,7 @@ pub(super) struct Reader {
 }
 
 impl Reader {
-    pub(super) fn new(digests: &Digests, assets: usize) -> Self {
+    pub(crate) fn new(digests: &Digests, assets: usize) -> Self {
         Self {
             digests: digests.clone(),
             assets,
@@ -172,6 +176,19 @@ impl Reader {
         None
     }
 
+    /// Shows the chunk's segment to `look` if it is the true one, and keeps nothing.
+    pub(crate) fn inspect<T>(
+        &self,
+        nth: usize,
+        chunk: &[u8],
+        look: impl FnOnce(&Segment) -> T,
+    ) -> Option<T> {
+        let segment = self.checked(nth, |segment| self.read(segment, nth, chunk))?;
+        let seen = look(&segment);
+        self.give_back(segment);
+        Some(seen)
+    }
+
     fn add_if_true(&self, nth: usize, fill: impl FnOnce(&mut Segment) -> Option<()>) -> bool {
         let Some(segment) = self.checked(nth, fill) else { return false };
         self.segments[nth].set(segment).unwrap_or_else(|repeated| self.give_back(repeated));
@@ -194,8 +211,7 @@ impl PartReader for Reader {
     }
 
     fn check(&self, nth: usize, bytes: &[u8]) -> bool {
-        let segment = self.checked(nth, |segment| self.read(segment, nth, bytes));
-        segment.map(|segment| self.give_back(segment)).is_some()
+        self.inspect(nth, bytes, |_| ()).is_some()
     }
 
     fn add(&self, nth: usize, bytes: &[u8]) -> bool {
