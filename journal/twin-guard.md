@@ -22,6 +22,6 @@ The signature is for a purpose of its own, over the network and the nonce, so it
 
 ## What it does not do
 
-A partition hides the first process. So does a start of both at the same moment, and a first process or peers of release 0.4.1. That is why the runbook fences the old machine first. A thief who runs the key does keep the owner from starting, and the error says to replace the key.
+A partition hides the first process. So does a start of both at the same moment, and a first process or peers of release 0.4.1. The guard is also off while a node holds a key that its seat does not have yet: a review showed that a liar with the old key could otherwise keep it from starting. That is why the runbook fences the old machine first. A thief who runs the key does keep the owner from starting, and the error says to replace the key.
 
 The outside check's schedule `twins` needs two processes with one key, so a development setting turns the guard off.

@@ -29,7 +29,7 @@ pub(crate) struct Args {
     /// The member, by name or id
     #[arg(long, group = "holder")]
     member: Option<Party>,
-    /// The day [default: the latest that a validator offers]
+    /// The day [default: yesterday, or on a development network the latest close]
     #[arg(long, value_name = "DATE", value_parser = dates::deadline)]
     at: Option<Timestamp>,
     #[command(flatten)]
@@ -42,7 +42,10 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
     let of = args.account.map(Holder::Account).or(member.map(Holder::Member));
     let of = of.expect("one of the two is required");
     let is_whole = |positions: &CertifiedPositions| statement::check(positions).is_ok();
-    let positions = session.client.positions(of, args.at, is_whole, session.timeout).await;
+    let now = session.client.now();
+    let yesterday = Timestamp((now.0 - now.0 % Timestamp::DAY_MS).saturating_sub(1));
+    let at = args.at.or((!session.genesis.is_development()).then_some(yesterday));
+    let positions = session.client.positions(of, at, is_whole, session.timeout).await;
     let positions = positions.context("cannot get that statement")?;
     let text = if output.json { String::new() } else { describe(&positions)? };
     output.print(&positions, text);
@@ -60,8 +63,10 @@ pub(crate) fn describe(positions: &CertifiedPositions) -> Result<String> {
         (Holder::Member(id), Some(name)) => format!("all {count} accounts of member {id} ({name})"),
     };
     let period = positions.period();
+    let is_a_close = period.start.0 / Timestamp::DAY_MS < period.end.0 / Timestamp::DAY_MS;
+    let when = if is_a_close { "over midnight UTC" } else { "within a day" };
     let heading = format!(
-        "{holder} at height {}, from {} until {}, {}",
+        "{holder} at height {}, {when}, from {} until {}, {}",
         positions.checkpoint.height,
         show_time(period.start),
         show_time(period.end),

@@ -14,7 +14,7 @@ use crate::{
 
 impl Client {
     /// The holder's accounts as of the block time `at`, which must be a day's last moment, or else at the
-    /// latest close that a validator offers. Only validators with `history.closings` can answer.
+    /// height that a validator calls its latest close, which may be any. Only validators with `history.closings` can answer.
     ///
     /// Each account is proven. That none is missing shows only from the ledger's own count, which this
     /// crate cannot decode, so `is_whole` must check it with `tallyrun_ledger::statement::check`.

@@ -7,8 +7,8 @@ use parking_lot::Mutex;
 use tallyrun_consensus::Message;
 use tallyrun_net::{DelayProfile, Delays};
 use tallyrun_protocol::{
-    Committee, Epoch, EpochChange, EpochRecord, Epochs, Genesis, NEWEST_PROTOCOL, Seat, SeatStatus,
-    ValidatorId, ValidatorKeys,
+    Committee, Epoch, EpochChange, EpochRecord, Epochs, Genesis, NEWEST_PROTOCOL, PublicKey, Seat,
+    SeatStatus, ValidatorId, ValidatorKeys,
 };
 use tallyrun_store::Reader;
 
@@ -127,6 +127,15 @@ impl Identity {
             self.read_keys();
         }
         self.held_for(epoch).unwrap_or_else(|| self.keys.lock()[0].clone())
+    }
+
+    /// One that it holds and that its seat has not had yet, or else the present one.
+    pub(crate) fn newest_key(&self, epochs: &Epochs) -> PublicKey {
+        let present = self.keys_for(epochs.latest().record()).identity.public();
+        let had = |epoch: &EpochRecord| Some(epoch.seats.get(self.me.index())?.identity_key);
+        let had = Vec::from_iter(epochs.committees().iter().filter_map(|it| had(it.record())));
+        let keys = self.keys.lock();
+        keys.iter().map(|it| it.identity.public()).find(|key| !had.contains(key)).unwrap_or(present)
     }
 
     /// The links of an epoch. An address in its record takes the place of the config's.

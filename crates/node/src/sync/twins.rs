@@ -47,7 +47,8 @@ pub(crate) fn check(identity: &Identity, config: &Config, epochs: &Epochs) -> Re
         return Ok(());
     }
     let (network, nonce) = (epochs.latest().network(), Digest(rand::random()));
-    let key = identity.keys_for(epochs.latest().record()).identity.public();
+    // The seat may have changed its key while this node was down, and a liar may have the old one.
+    let key = identity.newest_key(epochs);
     let question = [&greeting(network).0[..], &u64::from(identity.me.0).to_le_bytes(), &nonce.0];
     let question = question.concat();
     let mut peers = addresses(config, epochs);
