@@ -139,14 +139,18 @@ impl Feed {
     }
 }
 
-pub(crate) fn unpack(piece: &[u8]) -> Result<Value, Error> {
-    Ok(match codec::decode(piece).map_err(Error::invalid)? {
-        Piece::Transactions(transactions) => json!(transactions),
+/// The JSON of a list, from a piece that a follower has given.
+pub fn unpack(piece: &[u8]) -> Vec<u8> {
+    let json = match codec::decode(piece).expect("the host keeps a piece as it came") {
+        Piece::Transactions(transactions) => serde_json::to_vec(&transactions),
         Piece::Endings(height, time, endings) => {
-            Value::from_iter(endings.iter().map(|ending| views::ending(ending, height, time)))
+            let views = endings.iter().map(|ending| views::ending(ending, height, time));
+            serde_json::to_vec(&Vec::from_iter(views))
         }
-        Piece::Events(height, time, events) => Value::from_iter(
-            events.iter().map(|(member, event)| views::event(*member, event, height, time)),
-        ),
-    })
+        Piece::Events(height, time, events) => {
+            let views = events.iter().map(|(member, it)| views::event(*member, it, height, time));
+            serde_json::to_vec(&Vec::from_iter(views))
+        }
+    };
+    json.expect("a view is JSON")
 }

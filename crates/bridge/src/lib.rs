@@ -24,7 +24,7 @@ mod views;
 use std::{mem, sync::Arc};
 
 use crate::{error::Error, events::Events, objects::Objects, request::Request, threads::Threads};
-pub use crate::{events::Event, form::Form};
+pub use crate::{events::Event, feed::unpack, form::Form};
 
 pub struct Bridge {
     host: Arc<Host>,

@@ -15,7 +15,7 @@ use tokio::sync::Mutex;
 use crate::{
     Bridge,
     error::Error,
-    feed::{self, Feed, Source},
+    feed::{Feed, Source},
     hex_text::Hex,
     memory_file,
     objects::Id,
@@ -102,9 +102,6 @@ pub(crate) enum Request {
     Piece {
         follower: Id,
         nth: usize,
-    },
-    Unpack {
-        piece: Hex,
     },
     OpenToken {
         id: Id,
@@ -239,7 +236,6 @@ impl Request {
                     .map(Value::String)
                     .ok_or(Error::invalid("a follower is for one thread"));
             }
-            Self::Unpack { piece } => return feed::unpack(&piece.0),
             Self::OpenToken { id, location } => {
                 let key = location.open()?;
                 let public = json!(key.public());

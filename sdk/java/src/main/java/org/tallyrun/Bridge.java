@@ -176,4 +176,7 @@ final class Bridge {
   private static native byte[] call(byte[] request);
 
   private static native byte[] nextEvent();
+
+  /** The JSON of a piece that a follower has given. */
+  static native byte[] unpack(byte[] piece);
 }

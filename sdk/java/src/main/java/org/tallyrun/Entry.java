@@ -1,8 +1,11 @@
 package org.tallyrun;
 
-import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
 import java.util.Objects;
 
 /**
@@ -55,18 +58,41 @@ public record Entry(Transaction transaction, String reference, String toReferenc
         linked);
   }
 
-  @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
-  static Entry read(JsonNode json) {
-    JsonNode written = json.get("transaction");
-    Transaction transaction =
-        written.has(INSTRUCT)
-            ? Json.read(written.get(INSTRUCT), Instruction.class)
-            : Json.readVariant(written, Transaction.class)
-                .orElseGet(() -> new Transaction.Other(written.toString()));
-    return new Entry(
-        transaction,
-        json.get("reference").asText(),
-        json.path("to_reference").textValue(),
-        json.get("linked").asBoolean());
+  /** A follower reads every entry of the chain, so this makes no tree of a known transaction. */
+  static final class Reader extends JsonDeserializer<Entry> {
+    @Override
+    public Entry deserialize(JsonParser in, DeserializationContext context) throws IOException {
+      Transaction transaction = null;
+      String reference = null;
+      String toReference = null;
+      boolean linked = false;
+      for (String field; (field = in.nextFieldName()) != null; ) {
+        in.nextToken();
+        switch (field) {
+          case "transaction" -> transaction = transaction(in, context);
+          case "reference" -> reference = in.getText();
+          case "to_reference" -> toReference = in.getValueAsString();
+          case "linked" -> linked = in.getBooleanValue();
+          default -> in.skipChildren();
+        }
+      }
+      return new Entry(transaction, reference, toReference, linked);
+    }
+
+    private static Transaction transaction(JsonParser in, DeserializationContext context)
+        throws IOException {
+      String name = in.nextFieldName();
+      in.nextToken();
+      Class<? extends Transaction> kind =
+          name.equals(INSTRUCT)
+              ? Instruction.class
+              : Json.memberOf(Transaction.class, name).orElse(null);
+      Transaction transaction =
+          kind == null
+              ? new Transaction.Other(Json.object(name, context.readTree(in)).toString())
+              : context.readValue(in, kind);
+      in.nextToken();
+      return transaction;
+    }
   }
 }

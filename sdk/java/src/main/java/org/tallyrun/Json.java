@@ -1,5 +1,7 @@
 package org.tallyrun;
 
+import static java.util.stream.Collectors.toMap;
+
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
@@ -22,8 +24,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigInteger;
 import java.time.Instant;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Turns this package's records into the protocol's JSON and back. Names become snake case, a time
@@ -40,8 +45,16 @@ final class Json {
           .enumNamingStrategy(EnumNamingStrategies.SNAKE_CASE)
           .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
           .disable(MapperFeature.AUTO_DETECT_IS_GETTERS)
-          .addModule(scalars())
+          .addModule(scalars().addDeserializer(Entry.class, new Entry.Reader()))
           .build();
+
+  private static final ClassValue<Map<String, Class<?>>> MEMBERS =
+      new ClassValue<>() {
+        @Override
+        protected Map<String, Class<?>> computeValue(Class<?> sealed) {
+          return Stream.of(sealed.getPermittedSubclasses()).collect(toMap(Json::nameOf, it -> it));
+        }
+      };
 
   private Json() {}
 
@@ -74,19 +87,27 @@ final class Json {
     return MAPPER.convertValue(json, type);
   }
 
+  /** It makes no tree on the way. */
+  static <T> List<T> readList(byte[] json, Class<T> type) {
+    try {
+      return MAPPER.readerForListOf(type).readValue(json);
+    } catch (IOException unknown) {
+      throw new IllegalArgumentException(unknown.getMessage(), unknown);
+    }
+  }
+
   static ObjectNode writeVariant(Object variant) {
     return object(nameOf(variant.getClass()), variant);
   }
 
   /** Empty if the interface has no member of that name. One without fields may be a bare name. */
   static <T> Optional<T> readVariant(JsonNode json, Class<T> sealed) {
-    for (Class<?> member : sealed.getPermittedSubclasses()) {
-      String name = nameOf(member);
-      if (json.has(name) || name.equals(json.textValue())) {
-        return Optional.of(sealed.cast(read(json.has(name) ? json.get(name) : object(), member)));
-      }
-    }
-    return Optional.empty();
+    String name = json.isTextual() ? json.textValue() : json.fieldNames().next();
+    return memberOf(sealed, name).map(it -> read(json.isTextual() ? object() : json.get(name), it));
+  }
+
+  static <T> Optional<Class<? extends T>> memberOf(Class<T> sealed, String name) {
+    return Optional.ofNullable(MEMBERS.get(sealed).get(name)).map(it -> it.asSubclass(sealed));
   }
 
   private static String nameOf(Class<?> type) {

@@ -36,9 +36,7 @@ final class PackedList<T> extends AbstractList<T> {
     int piece = Objects.checkIndex(index, size) / perPiece;
     Unpacked<T> current = unpacked;
     if (current.piece() != piece) {
-      List<T> elements = new ArrayList<>();
-      String hex = HexFormat.of().formatHex(pieces.get(piece));
-      Bridge.request("unpack", "piece", hex).forEach(it -> elements.add(Json.read(it, type)));
+      List<T> elements = Json.readList(Bridge.unpack(pieces.get(piece)), type);
       unpacked = current = new Unpacked<>(piece, elements);
     }
     return current.elements().get(index % perPiece);
