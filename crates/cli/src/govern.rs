@@ -135,7 +135,8 @@ enum Action {
     },
     /// Have everybody add this to its clock, after block time has followed a false jump of all clocks
     SetClock {
-        /// How far block time is ahead of true time, as `tallyrun status` says once the clocks are right
+        /// How far block time is ahead of true time, as `tallyrun status` says once the clocks are right,
+        /// plus what `tallyrun epoch` says is kept ahead already
         #[arg(long, value_name = "SECONDS")]
         ahead_s: u64,
     },

@@ -5,7 +5,7 @@
 //! make one, so no liar can keep a node from starting. A partition can hide the first process, and so can a start
 //! of both at once. This is therefore a guard against mistakes, and no guarantee.
 
-use std::{collections::HashMap, io, time::Duration};
+use std::{collections::HashMap, io, thread, time::Duration};
 
 use anyhow::{Result, bail};
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -74,10 +74,15 @@ pub(crate) fn check(identity: &Identity, config: &Config, epochs: &Epochs) -> Re
         }
         None
     };
-    let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
-    let witness = runtime.block_on(async { timeout(PATIENCE, find_a_witness).await });
-    // Looking a name up cannot be cancelled.
-    runtime.shutdown_background();
+    let run = || {
+        let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
+        let witness = runtime.block_on(async { timeout(PATIENCE, find_a_witness).await });
+        // Looking a name up cannot be cancelled.
+        runtime.shutdown_background();
+        io::Result::Ok(witness)
+    };
+    // The caller may be in a runtime of its own.
+    let witness = thread::scope(|scope| scope.spawn(run).join()).expect("it does not panic")?;
     if let Ok(Some(witness)) = witness {
         bail!(
             "another process is running with this validator's key, as the peer at {witness} has proven; stop \
