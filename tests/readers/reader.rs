@@ -70,7 +70,7 @@ async fn read(client: &Client, question: &Question) -> Result<Value, Box<dyn Err
             turn.result.proof
         }
         "statement" => {
-            let of = tallyrun_protocol::positions::Holder::Account(ACCOUNT);
+            let of = tallyrun_protocol::positions::Holder::Account(AccountId(100));
             client.positions(of, None, |_| true, within).await?.proof
         }
         "line" => client.line(PartyId(0), PartyId(1), within).await?.proof,
