@@ -48,7 +48,7 @@ fn hosts_on_a_line(
             Answer::Never
         } else if path.starts_with("/v1/accounts") {
             let proof = chain.blocks[height as usize - 1].proof.clone();
-            Answer::of(&CertifiedAccount { proof, ..chain.account(AccountId(0)) })
+            Answer::of(&CertifiedAccount { proof, ..chain.account(AccountId::NONE) })
         } else if path.starts_with("/v1/lines") {
             Answer::List(Height(height), codec::encode(&Vec::<Line>::new()))
         } else {
@@ -96,7 +96,7 @@ async fn first(client: &Client) -> Result<Option<ListedObligation>, AgreementErr
 }
 
 async fn due(client: &Client) -> Vec<ListedObligation> {
-    let account = client.account(AccountId(0), AMPLE).await.unwrap();
+    let account = client.account(AccountId::NONE, AMPLE).await.unwrap();
     client.agreed_due(account.proof.checkpoint(), AMPLE).await.unwrap()
 }
 

@@ -67,7 +67,7 @@ async fn they_do_not_help_a_liar_to_pass_a_notice_off_as_pruned() {
     }])
     .unwrap();
     let config = simulated::config(8, move |place, path| match place {
-        _ if path.starts_with("/v1/accounts") => Answer::of(&chain.account(AccountId(0))),
+        _ if path.starts_with("/v1/accounts") => Answer::of(&chain.account(AccountId::NONE)),
         _ if path.starts_with("/v1/parties") => Answer::List(Height(1), listed.clone()),
         2..=4 => Answer::Never,
         _ => Answer::Pruned,

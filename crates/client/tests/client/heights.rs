@@ -217,7 +217,7 @@ async fn the_present_height_takes_no_quorum_of_a_committee_whose_epoch_has_ended
     let mut chain = Chain::new(&genesis());
     (2..TOP).for_each(|_| chain.append(Vec::new()));
     let next = EpochRecord { epoch: Epoch(1), ..chain.committee.record().clone() };
-    let before = chain.account(AccountId(0));
+    let before = chain.account(AccountId::NONE);
     let end = Checkpoint {
         height: Height(TOP),
         next_epoch: Some(next.identify()),
@@ -259,7 +259,7 @@ async fn one_that_executes_slowly_counts_once_another_has_proven_what_it_has_see
             Answer::of(&Status { proposed, validator, ..status_of(&chain) })
         } else {
             let proof = chain.blocks[height as usize - 1].proof.clone();
-            Answer::of(&CertifiedAccount { proof, ..chain.account(AccountId(0)) })
+            Answer::of(&CertifiedAccount { proof, ..chain.account(AccountId::NONE) })
         }
     };
     let client = simulated::client(&genesis(), simulated::config(4, answer));
@@ -276,7 +276,7 @@ async fn the_present_height_counts_no_host_twice() {
             Some(&seat) if path == "/v1/status" => {
                 Answer::of(&Status { validator: ValidatorId(seat), ..status_of(&chain) })
             }
-            Some(_) => Answer::of(&chain.account(AccountId(0))),
+            Some(_) => Answer::of(&chain.account(AccountId::NONE)),
             None => Answer::Never,
         };
         let client = simulated::client(&genesis(), simulated::config(addresses, answer));
@@ -293,7 +293,7 @@ async fn observers_and_validators_that_have_gone_do_not_count_among_those_that_a
             let validator = ValidatorId(address.try_into().unwrap());
             Answer::of(&Status { validator, ..status_of(&chain) })
         }
-        _ => Answer::of(&chain.account(AccountId(0))),
+        _ => Answer::of(&chain.account(AccountId::NONE)),
     };
     let mut config = simulated::config(12, answer);
     for (gone, by_seat) in [(4..12, false), (6..12, true)] {
@@ -412,7 +412,7 @@ async fn no_list_is_older_than_max_age() {
             let height = if validator < validators { 2 } else { 3 };
             if path.starts_with("/v1/accounts") {
                 let proof = chain.blocks[height as usize - 1].proof.clone();
-                return Answer::of(&CertifiedAccount { proof, ..chain.account(AccountId(0)) });
+                return Answer::of(&CertifiedAccount { proof, ..chain.account(AccountId::NONE) });
             }
             let empty = if path.starts_with("/v1/parties") { b"[]".into() } else { vec![0] };
             Answer::List(Height(height), empty)
