@@ -24,6 +24,6 @@ The price of the count is that a member's statement shows the whole list of part
 
 ## Figures
 
-FIGURES
+With four validators, the delays of `continents` and a machine that was busy with other work, two files opened and funded 100,000 accounts in 11.7 s. Their statement took 0.4 s and 9 MB, and verifying it after a change of validators took 0.9 s. That is one run of `pytest tests/test_customers.py --full-size -s -m benchmark`.
 
 `history.closings` is off by default, since a validator's disk would grow by a snapshot a day that its operator has not planned for. A broker turns it on at its own validator or observer.
