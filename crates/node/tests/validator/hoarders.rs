@@ -62,7 +62,6 @@ fn dripping(wanted: Wanted) -> Box<BeforeHistory> {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue LI24")]
 async fn a_liar_that_drips_recent_results_does_not_keep_the_thread_to_itself() {
     let (mut drip, drops) = (dripping(Wanted::Results), Arc::new(AtomicU64::new(0)));
     let counted = drops.clone();
@@ -76,7 +75,7 @@ async fn a_liar_that_drips_recent_results_does_not_keep_the_thread_to_itself() {
     come_back_after(&mut network, 100).await;
     let written = network.config(3).data.join("recomputed");
     eventually(async || (written.exists() || drops.load(Relaxed) >= 15).then_some(())).await;
-    assert!(written.exists(), "known issue LI24: it is still fetching, and has written nothing");
+    assert!(written.exists(), "it is still fetching, and has written nothing");
 }
 
 #[tokio::test]

@@ -1,108 +1,135 @@
 //! Getting committed blocks by their ids, from whoever holds them, with or without their results.
 //!
 //! A block names its parent, so the blocks are found from the top down. Each one's batches are then
-//! verified against its own cut and its parent's.
+//! verified against its own cut and its parent's. That can take many turns, so what has been found is kept.
 
-use tallyrun_protocol::{Batch, Block, CommittedBlock, Digest, Epochs, Height, Qc, codec};
+use std::collections::BTreeMap;
+
+use tallyrun_protocol::{Batch, Block, CommittedBlock, Digest, Epochs, Height, Qc};
 use tallyrun_store::Reader;
 
 use super::{
     fetcher::Fetcher,
-    links::Links,
-    page::{Batches, Page, Signatures},
+    page::{Batches, Content, Falsehood, Signatures},
+    schedule::{Gap, Obstacle, Outcome},
 };
 use crate::{frames::backfill::Wanted, sync::replies::Stopped};
 
-pub(super) struct ById<'a> {
-    links: Links<'a>,
+/// The blocks wait in memory. What honest validators strand is far less.
+const MAX_WORK: u64 = 1 << 30;
+
+type Signed = (Block, Option<Qc>);
+
+/// What the turns so far have found.
+#[derive(Default)]
+pub(super) struct Found {
+    blocks: BTreeMap<Digest, Signed>,
+    pub batches: BTreeMap<Digest, Vec<Batch>>,
+}
+
+pub(super) struct ById<'a, 'b> {
+    pub fetcher: &'a mut Fetcher<'b>,
+    pub found: &'a mut Found,
     history: &'a Reader,
     epochs: &'a Epochs,
     /// Those of the own files that were read last.
     stranded: Vec<CommittedBlock>,
+    /// Of a turn that has not found all. If no peer was even asked, another turn would not help.
+    pub outcome: Outcome,
 }
 
-/// A block whose batches are yet to be found.
-pub(super) struct Header {
-    block: Block,
-    qc: Option<Qc>,
-    /// The block at height 1 has none.
-    parent: Option<Block>,
-}
+/// The block with this id, once.
+struct Single<'a>(Digest, Option<&'a Epochs>);
 
-impl<'a> ById<'a> {
-    pub(super) fn new(links: Links<'a>, history: &'a Reader, epochs: &'a Epochs) -> Self {
-        Self { links, history, epochs, stranded: Vec::new() }
+impl Content for Single<'_> {
+    type Part = Signed;
+    type Height = Signed;
+
+    fn wanted(&self) -> Wanted {
+        Wanted::Block(self.0)
     }
 
-    /// The chain from `first` up to the block at `top` that has this id. Nothing unless all of it is found.
-    /// `sealed` is a snapshot's block, which may be the first one's parent and held nowhere else.
-    pub(super) fn headers(
+    fn take(&mut self, (block, qc): Signed, _: u64) -> Result<Option<Signed>, Falsehood> {
+        let epochs = self.1.take().filter(|_| block.id() == self.0).ok_or(Falsehood::Block)?;
+        Signatures::new(epochs).check(&block, qc.as_ref())?;
+        Ok(Some((block, qc)))
+    }
+}
+
+impl<'a, 'b> ById<'a, 'b> {
+    pub(super) fn new(
+        (fetcher, found): (&'a mut Fetcher<'b>, &'a mut Found),
+        history: &'a Reader,
+        epochs: &'a Epochs,
+    ) -> Self {
+        let outcome = Outcome::Stopped(Obstacle::NoSource);
+        Self { fetcher, found, history, epochs, stranded: Vec::new(), outcome }
+    }
+
+    /// The blocks of `gap` that lead to the one with this id, from the bottom up as far as they are found, and
+    /// fit in memory. `sealed` is a snapshot's block, which may be the first one's parent and held nowhere else.
+    pub(super) fn chain(
         &mut self,
-        (first, top): (Height, Height),
-        id: Digest,
+        gap: &Gap,
+        mut id: Digest,
         sealed: Option<&Block>,
-    ) -> Result<Option<Vec<Header>>, Stopped> {
-        let (mut headers, mut next) = (Vec::new(), self.block(top, id)?);
-        for below in (first.0 - 1..top.0).rev().map(Height) {
-            let Some((block, qc)) = next.take() else { return Ok(None) };
-            if let Some(parent) = sealed.filter(|it| it.id() == block.parent) {
-                next = Some((parent.clone(), None));
-            } else if below > Height(0) {
-                let Some(parent) = self.block(below, block.parent)? else { return Ok(None) };
-                next = Some(parent);
-            }
-            headers.push(Header { block, qc, parent: next.as_ref().map(|it| it.0.clone()) });
+    ) -> Result<Vec<CommittedBlock>, Stopped> {
+        let mut blocks = Vec::new();
+        for height in (1.max(gap.start().0 - 1)..=gap.end().0).rev().map(Height) {
+            let sealed = sealed.filter(|it| it.id() == id).map(|it| (it.clone(), None));
+            let found = if sealed.is_some() { sealed } else { self.block(height, id)? };
+            let Some(found) = found else { return Ok(Vec::new()) };
+            id = found.0.parent;
+            blocks.push(found);
         }
-        headers.reverse();
-        Ok(Some(headers))
+        let mut parent = blocks.pop_if(|(it, _)| !gap.contains(&it.height)).map(|(it, _)| it);
+        let (most, mut chain) = (parent.as_ref().map_or(0, |it| it.work) + MAX_WORK, Vec::new());
+        for (block, qc) in blocks.into_iter().rev().take_while(|(it, _)| it.work <= most) {
+            let Some(batches) = self.batches(&block, parent.as_ref())? else { break };
+            self.found.batches.insert(block.id(), batches.clone());
+            parent = Some(block.clone());
+            chain.push(CommittedBlock { block, qc, batches });
+        }
+        Ok(chain)
     }
 
-    pub(super) fn whole(&mut self, header: Header) -> Result<Option<CommittedBlock>, Stopped> {
-        let batches = self.batches(&header)?;
-        Ok(batches.map(|batches| CommittedBlock { block: header.block, qc: header.qc, batches }))
-    }
-
-    fn block(
-        &mut self,
-        height: Height,
-        id: Digest,
-    ) -> Result<Option<(Block, Option<Qc>)>, Stopped> {
-        let own = self.history.block(height).ok().flatten().filter(|(block, _)| block.id() == id);
-        if let Some(own) = own.or_else(|| self.stranded(height, id).map(|it| (it.block, it.qc))) {
-            return Ok(Some(own));
+    fn block(&mut self, height: Height, id: Digest) -> Result<Option<Signed>, Stopped> {
+        let is_it = |(block, _): &Signed| block.id() == id;
+        let mut held = (self.found.blocks.get(&id).cloned())
+            .or_else(|| self.history.block(height).ok()?.filter(is_it))
+            .or_else(|| self.stranded(height, id).map(|it| (it.block, it.qc)));
+        if held.is_none() {
+            let epochs = self.epochs;
+            held = self.fetch(height, || Single(id, Some(epochs)))?;
         }
-        self.links.ask_until(&self.links.peers, (height, height), Wanted::Block(id), |_, answer| {
-            let (block, qc): (Block, Option<Qc>) = codec::decode(&answer).ok()?;
-            let is_true =
-                block.id() == id && Signatures::new(self.epochs).check(&block, qc.as_ref()).is_ok();
-            is_true.then_some((block, qc))
-        })
+        self.found.blocks.extend(held.clone().map(|block| (id, block)));
+        Ok(held)
     }
 
     fn batches(
         &mut self,
-        Header { block, parent, .. }: &Header,
+        block: &Block,
+        parent: Option<&Block>,
     ) -> Result<Option<Vec<Batch>>, Stopped> {
-        let (height, id) = (block.height, block.id());
-        let wanted = || Batches::new(block, parent.as_ref());
-        if wanted().is_complete() {
-            return Ok(Some(Vec::new()));
-        }
-        let own = self.history.committed(height).ok().flatten().filter(|it| it.block.id() == id);
-        if let Some(own) = own.or_else(|| self.stranded(height, id)) {
-            return Ok(Some(own.batches));
-        }
-        let Links { ask, replies, ref peers } = self.links;
-        let mut fetcher =
-            Fetcher::new(ask, replies, peers.iter().copied(), height).wanting(Wanted::Batches(id));
-        while fetcher.has_sources() {
-            let mut page = Page::of(wanted());
-            fetcher.fetch(height, &mut page)?;
-            if let Some((batches, _)) = page.heights.pop() {
-                return Ok(Some(batches));
-            }
-        }
-        Ok(None)
+        let (height, id, wanted) = (block.height, block.id(), || Batches::new(block, parent));
+        let held = (wanted().is_complete().then(Vec::new))
+            .or_else(|| self.found.batches.get(&id).cloned())
+            .or_else(|| {
+                Some(self.history.committed(height).ok()?.filter(|it| it.block.id() == id)?.batches)
+            })
+            .or_else(|| Some(self.stranded(height, id)?.batches));
+        if held.is_some() { Ok(held) } else { self.fetch(height, wanted) }
+    }
+
+    fn fetch<C: Content>(
+        &mut self,
+        height: Height,
+        content: impl Fn() -> C,
+    ) -> Result<Option<C::Height>, Stopped> {
+        let page = self.fetcher.fetch(&(height..=height), content)?;
+        let has_advanced = page.is_some() || self.outcome == Outcome::Progress;
+        self.outcome = if has_advanced { Outcome::Progress } else { Outcome::Nothing };
+        Ok(page.and_then(|(_, mut page)| page.pop()).map(|(fetched, _)| fetched))
     }
 
     fn stranded(&mut self, height: Height, id: Digest) -> Option<CommittedBlock> {

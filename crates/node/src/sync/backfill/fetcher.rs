@@ -1,17 +1,21 @@
-//! Fetching the pages of one gap from many peers at once.
+//! Fetching pages from many peers at once, and charging each for the time that it takes.
 //!
 //! A page can be verified only after the one above it, but it need not be asked for only then. So the
 //! next pages are already on their way from other peers, and their replies wait unread for their turn.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::VecDeque,
     time::{Duration, Instant},
 };
 
 use rand::seq::SliceRandom;
-use tallyrun_protocol::{Height, ValidatorId};
+use tallyrun_protocol::{Checkpoint, Digest, Height, ValidatorId};
 
-use super::page::{Content, Falsehood, Page};
+use super::{
+    accounts::Accounts,
+    page::{Content, Falsehood, Page},
+    schedule::Gap,
+};
 use crate::{
     frames::backfill::{
         ANSWER_BYTES, PAGE_BYTES, PAGE_HEIGHTS, REPLY_BYTES, Reply, Request, Then, Wanted,
@@ -19,6 +23,8 @@ use crate::{
     sync::replies::{Receiver, Stopped},
 };
 
+/// A turn begins no further page once it has waited this long.
+pub(super) const TURN: Duration = Duration::from_secs(1);
 /// How many pages are asked for at a time: of all peers together, and of each on average.
 const PAGES_AHEAD: usize = 16;
 const PAGES_PER_SOURCE: usize = 3;
@@ -27,6 +33,7 @@ const USUAL_BYTES: u64 = PAGE_BYTES as u64 / 2;
 /// A quarter of what the default budgets of a network add up to. A peer that has spent our share of its
 /// budget on old history would keep us waiting for a batch that a vote needs.
 const BYTES_PER_SECOND: f64 = (32 << 20) as f64;
+const PAUSE: Duration = Duration::from_millis(20);
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// Once its page is the next, a source is given up if it has not begun to answer after the first, or has not
 /// finished after the second. It gets that long again for each full answer, as a large block takes several.
@@ -41,33 +48,23 @@ pub(super) enum Failure {
     Lied(Falsehood),
 }
 
+type Ask<'a> = dyn Fn(ValidatorId, Request) + 'a;
+
 pub(super) struct Fetcher<'a> {
-    ask: &'a dyn Fn(ValidatorId, Request),
+    ask: &'a Ask<'a>,
     replies: &'a Receiver<Reply>,
-    wanted: Wanted,
-    /// The lowest height of the gap.
-    bottom: Height,
-    /// The peers that are still worth asking, with how long each has taken so far.
-    ///
-    /// The one that has taken the least is asked next. So each gets an equal share of the time, and
-    /// liars who answer as slowly as they may cannot take more than theirs.
-    sources: BTreeMap<ValidatorId, Duration>,
-    /// The other peers, each with the time that a source must have taken for it to be asked again.
-    /// Otherwise a liar that outlasted them could give one height in every [`MAX_ANSWER_TIME`] for good.
-    reserve: BTreeMap<ValidatorId, Duration>,
+    pub accounts: Accounts,
     /// The highest first. No two overlap.
     errands: VecDeque<Errand>,
-    /// How many heights made a usual page, where the last one was.
-    page_heights: u64,
-    is_winding_down: bool,
-    suppliers: BTreeSet<ValidatorId>,
-}
-
-/// What a [`Fetcher`] has learned of its peers and their pages.
-pub(super) struct Sources {
-    sources: BTreeMap<ValidatorId, Duration>,
-    reserve: BTreeMap<ValidatorId, Duration>,
-    page_heights: u64,
+    /// How many heights made a usual page of this kind, where the last one was.
+    page_heights: (Wanted, u64),
+    /// The peers that this turn may still ask.
+    pub sources: Vec<ValidatorId>,
+    /// It passes over those that have taken more than this.
+    horizon: Duration,
+    /// How long this turn has spent on peers.
+    pub waited: Duration,
+    pub failures: Vec<(ValidatorId, Failure)>,
 }
 
 /// A page that a peer has been asked for.
@@ -77,127 +74,144 @@ struct Errand {
     unread: VecDeque<Reply>,
 }
 
+/// A peer, and the verified heights that it gave, the highest first, each with the bytes in which it came.
+type Fetched<C> = (ValidatorId, Vec<(<C as Content>::Height, u64)>);
+
 impl<'a> Fetcher<'a> {
-    pub(super) fn new(
-        ask: &'a dyn Fn(ValidatorId, Request),
-        replies: &'a Receiver<Reply>,
-        sources: impl Iterator<Item = ValidatorId>,
-        bottom: Height,
-    ) -> Self {
-        let sources = sources.map(|peer| (peer, Duration::ZERO)).collect();
-        let (reserve, errands) = Default::default();
+    pub(super) fn new(ask: &'a Ask<'a>, replies: &'a Receiver<Reply>) -> Self {
         Self {
             ask,
             replies,
-            wanted: Wanted::Page,
-            bottom,
-            sources,
-            reserve,
-            errands,
-            page_heights: 1,
-            is_winding_down: false,
-            suppliers: BTreeSet::new(),
+            accounts: Accounts::default(),
+            errands: VecDeque::new(),
+            page_heights: (Wanted::Page, 1),
+            sources: Vec::new(),
+            horizon: Duration::ZERO,
+            waited: Duration::ZERO,
+            failures: Vec::new(),
         }
     }
 
-    /// For pages that hold less than whole heights.
-    pub(super) fn wanting(self, wanted: Wanted) -> Self {
-        Self { wanted, ..self }
+    pub(super) fn begin_turn(&mut self, sources: Vec<ValidatorId>) {
+        let least = self.accounts.least_taken(sources.iter().copied());
+        self.accounts.raise_floor(least);
+        (self.sources, self.horizon, self.waited) = (sources, least + 2 * TURN, Duration::ZERO);
     }
 
-    /// Adds peers that cannot be reached now, as if they had been given up at once.
-    pub(super) fn with_reserve(self, peers: impl Iterator<Item = ValidatorId>) -> Self {
-        Self { reserve: peers.map(|peer| (peer, MAX_ANSWER_TIME)).collect(), ..self }
-    }
-
-    /// Goes on with the sources of an earlier one.
-    pub(super) fn resuming(self, Sources { sources, reserve, page_heights }: Sources) -> Self {
-        Self { sources, reserve, page_heights, ..self }
-    }
-
-    pub(super) fn into_sources(self) -> Sources {
-        Sources { sources: self.sources, reserve: self.reserve, page_heights: self.page_heights }
-    }
-
-    /// It asks for no further pages, and only reads those that are on their way.
-    pub(super) fn wind_down(&mut self) {
-        self.is_winding_down = true;
-    }
-
-    pub(super) fn has_wound_down(&self, top: Height) -> bool {
-        self.is_winding_down && self.errands.front().is_none_or(|errand| errand.request.top != top)
-    }
-
-    /// How many peers have given it a page.
-    pub(super) fn suppliers(&self) -> usize {
-        self.suppliers.len()
-    }
-
-    pub(super) fn has_sources(&self) -> bool {
-        !self.sources.is_empty()
-    }
-
-    /// Fills `page` with heights from `top` down. Returns its source if that has failed, and how.
-    pub(super) fn fetch(
+    /// Some heights from the top of `gap` down. Nothing once the turn is over, or has no source left.
+    pub(super) fn fetch<C: Content>(
         &mut self,
-        top: Height,
-        page: &mut Page<impl Content>,
-    ) -> Result<Option<(ValidatorId, Failure)>, Stopped> {
-        let started = Instant::now();
-        if !self.is_winding_down {
-            self.ask_ahead(top);
+        gap: &Gap,
+        content: impl Fn() -> C,
+    ) -> Result<Option<Fetched<C>>, Stopped> {
+        let wanted = content().wanted();
+        while self.waited < TURN && self.ask_ahead(gap, wanted) {
+            if let fetched @ Some(_) = self.finish_first(content())? {
+                return Ok(fetched);
+            }
         }
-        let Some(&Errand { peer, request, .. }) = self.errands.front() else { return Ok(None) };
-        let failure = self.read_first(page)?;
+        Ok(None)
+    }
+
+    /// As many heights from the top of `gap` down as the turn brings, or as `room` takes, each with its source.
+    /// `expected` is the id of the first checkpoint.
+    pub(super) fn gather<C: Content>(
+        &mut self,
+        (gap, mut expected): (&Gap, Digest),
+        mut room: u64,
+        (content, checkpoint): (impl Fn(Digest) -> C, fn(&C::Height) -> &Checkpoint),
+    ) -> Result<(Vec<ValidatorId>, Vec<C::Height>), Stopped> {
+        let (mut gap, mut gathered) = (gap.clone(), (Vec::new(), Vec::new()));
+        while room > 0
+            && let Some((peer, page)) = self.fetch(&gap, || content(expected))?
+        {
+            for (height, bytes) in page {
+                if room > 0 {
+                    gap = *gap.start()..=Height(gap.end().0 - 1);
+                    (expected, room) = (checkpoint(&height).previous, room.saturating_sub(bytes));
+                    gathered.extend([(peer, height)]);
+                }
+            }
+        }
+        Ok(gathered)
+    }
+
+    /// A page of one peer, which is asked even if the turn is over.
+    pub(super) fn fetch_from<C: Content>(
+        &mut self,
+        peer: ValidatorId,
+        gap: &Gap,
+        content: C,
+    ) -> Result<Option<Fetched<C>>, Stopped> {
+        self.errands.clear();
+        self.begin_errand(0, peer, gap.clone(), content.wanted());
+        self.finish_first(content)
+    }
+
+    fn finish_first<C: Content>(&mut self, content: C) -> Result<Option<Fetched<C>>, Stopped> {
+        let (started, mut page) = (Instant::now(), Page::of(content));
+        let Errand { peer, request, .. } = self.errands[0];
+        let failure = self.read_first(&mut page)?;
         self.errands.pop_front();
-        page.heights.truncate(top.since(request.bottom) as usize + 1);
+        page.heights.truncate(request.top.since(request.bottom) as usize + 1);
         if let Some(heights) = (USUAL_BYTES * page.heights.len() as u64).checked_div(page.bytes()) {
-            self.page_heights = heights.clamp(1, PAGE_HEIGHTS as u64);
+            self.page_heights = (request.wanted, heights.clamp(1, PAGE_HEIGHTS as u64));
         }
-        let taken = self.sources.remove(&peer).unwrap_or_default() + started.elapsed();
-        if failure.is_some() {
-            self.reserve.insert(peer, taken + MAX_ANSWER_TIME);
+        self.accounts.charge(peer, started.elapsed());
+        if let Some(failure) = failure {
+            self.sources.retain(|&source| source != peer);
             self.errands.retain(|errand| errand.peer != peer);
-        } else {
-            self.suppliers.insert(peer);
-            self.sources.insert(peer, taken);
-            self.sources.extend(self.reserve.extract_if(.., |_, due| *due <= taken));
+            self.failures.push((peer, failure));
         }
         self.rest_until(started + time_for(page.bytes()))?;
-        Ok(failure.map(|failure| (peer, failure)))
+        self.waited += started.elapsed();
+        Ok((!page.heights.is_empty()).then_some((peer, page.heights)))
     }
 
-    /// Asks for the pages from `top` down that nobody has been asked for. That includes the holes
-    /// which a failed source or a short page has left.
-    fn ask_ahead(&mut self, mut top: Height) {
-        let pages = PAGES_AHEAD.min(PAGES_PER_SOURCE * self.sources.len());
+    /// Asks for the pages from the top of `gap` down that nobody has been asked for. That includes the holes
+    /// which a failed source or a short page has left. Returns whether the first is on its way.
+    fn ask_ahead(&mut self, gap: &Gap, wanted: Wanted) -> bool {
+        // The others are left from a turn of another task.
+        let is_for_it =
+            |it: &Request| it.wanted == wanted && gap.contains(&it.top) && gap.contains(&it.bottom);
+        self.errands.retain(|it| is_for_it(&it.request) && self.sources.contains(&it.peer));
+        let (pages, mut top) = (PAGES_AHEAD.min(PAGES_PER_SOURCE * self.sources.len()), *gap.end());
         for place in 0..pages {
             let asked = self.errands.get(place).map(|errand| errand.request.top);
-            if top < self.bottom {
+            if !gap.contains(&top) {
                 break;
             } else if asked != Some(top) {
-                let usual_bottom = Height((top.0 + 1).saturating_sub(self.page_heights));
-                let bottom = usual_bottom.max(asked.map_or(self.bottom, |asked| asked + 1));
-                let request =
-                    Request { nonce: rand::random(), top, bottom, skip: 0, wanted: self.wanted };
-                let peer = self.next_source();
-                self.errands.insert(place, Errand { peer, request, unread: VecDeque::new() });
-                self.replies.expect(&Vec::from_iter(self.errands.iter().map(|errand| errand.peer)));
-                (self.ask)(peer, request);
+                let Some(peer) = self.next_source() else { break };
+                let heights = match self.page_heights {
+                    _ if wanted == Wanted::Foothold => u64::MAX,
+                    (kind, heights) if kind == wanted => heights,
+                    _ => 1,
+                };
+                let usual_bottom = Height((top.0 + 1).saturating_sub(heights));
+                let bottom = usual_bottom.max(asked.map_or(*gap.start(), |asked| asked + 1));
+                self.begin_errand(place, peer, bottom..=top, wanted);
             }
             top = Height(self.errands[place].request.bottom.0 - 1);
         }
         self.errands.truncate(pages);
+        self.errands.front().is_some_and(|errand| errand.request.top == *gap.end())
     }
 
-    /// It is charged a page's time at once, so that the next page goes to another.
-    fn next_source(&mut self) -> ValidatorId {
-        let mut sources = Vec::from_iter(&mut self.sources);
+    fn next_source(&self) -> Option<ValidatorId> {
+        let mut sources = self.sources.clone();
         sources.shuffle(&mut rand::rng());
-        let (&peer, taken) = (sources.into_iter().min_by_key(|(_, taken)| **taken))
-            .expect("no page is asked for without a source");
-        *taken += time_for(USUAL_BYTES);
-        peer
+        let least = sources.into_iter().min_by_key(|&peer| self.accounts.taken(peer));
+        least.filter(|&peer| self.accounts.taken(peer) <= self.horizon)
+    }
+
+    /// The peer is charged a page's time at once, so that the next page goes to another.
+    fn begin_errand(&mut self, place: usize, peer: ValidatorId, page: Gap, wanted: Wanted) {
+        let (bottom, top) = page.into_inner();
+        let request = Request { nonce: rand::random(), top, bottom, skip: 0, wanted };
+        self.accounts.charge(peer, time_for(USUAL_BYTES));
+        self.errands.insert(place, Errand { peer, request, unread: VecDeque::new() });
+        self.replies.expect(&Vec::from_iter(self.errands.iter().map(|errand| errand.peer)));
+        (self.ask)(peer, request);
     }
 
     fn read_first(&mut self, page: &mut Page<impl Content>) -> Result<Option<Failure>, Stopped> {
@@ -232,6 +246,11 @@ impl<'a> Fetcher<'a> {
             }
             (bytes, due) = (bytes + reply.parts.len(), Instant::now() + ASK_AGAIN_AFTER);
         }
+    }
+
+    /// Between two parts of a long job. Returns false if the validator is stopping.
+    pub(super) fn pause(&mut self) -> bool {
+        self.rest_until(Instant::now() + PAUSE).is_ok()
     }
 
     pub(super) fn rest_until(&mut self, deadline: Instant) -> Result<(), Stopped> {

@@ -1,25 +1,18 @@
-//! Getting across heights that no peer can supply, by their checkpoints alone.
-//!
-//! A height below a gap is proven through checkpoints in the gap, so those are fetched whatever else is.
-//! And a gap is filled from a checkpoint that is trusted, so below a hole it takes a peer's proof of one.
+//! Fetching the checkpoints of a gap alone, whatever the retention budget. A height below the gap is proven through them.
 
-use std::{
-    collections::BTreeSet,
-    time::{Duration, Instant},
-};
+use std::time::Instant;
 
-use bytes::Bytes;
-use rand::seq::IndexedRandom;
-use tallyrun_protocol::{Checkpoint, CheckpointProof, Digest, Epochs, Height, ValidatorId, codec};
+use anyhow::Result;
+use tallyrun_protocol::{Checkpoint, Digest, Height};
 use tallyrun_store::Heights;
 
-use crate::{
-    frames::backfill::{Reply, Request, Wanted},
-    sync::replies::{Receiver, Stopped},
+use super::{
+    fetcher::{Fetcher, TURN},
+    filler::Filler,
+    page::{Content, Falsehood},
+    schedule::{Gap, Obstacle, Outcome},
 };
-
-/// For an answer, which is one small reply.
-const PATIENCE: Duration = Duration::from_secs(2);
+use crate::frames::backfill::Wanted;
 
 /// The heights of gaps whose checkpoints have been seen to be held.
 #[derive(Default)]
@@ -36,100 +29,50 @@ impl Linked {
     }
 }
 
-pub(super) struct Links<'a> {
-    pub ask: &'a dyn Fn(ValidatorId, Request),
-    pub replies: &'a Receiver<Reply>,
-    /// Those who are still worth asking.
-    pub peers: Vec<ValidatorId>,
-}
+/// Consecutive checkpoints from the top down, the next of which has this id.
+pub(super) struct Checkpoints(pub Digest);
 
-impl Links<'_> {
-    /// Consecutive checkpoints from `top` down, the first of which has the id `expected`. There are
-    /// none only if no peer gives any.
-    pub(super) fn checkpoints(
-        &mut self,
-        (bottom, top): (Height, Height),
-        expected: Digest,
-    ) -> Result<Vec<Checkpoint>, Stopped> {
-        while let Some(&peer) = self.peers.choose(&mut rand::rng()) {
-            let answers = self.ask_each(&[peer], (bottom, top), Wanted::Checkpoints)?;
-            let chain =
-                answers.first().map_or(Vec::new(), |(_, bytes)| chain(bytes, expected, bottom));
-            if !chain.is_empty() {
-                return Ok(chain);
-            }
-            self.peers.retain(|&other| other != peer);
-        }
-        Ok(Vec::new())
+impl Content for Checkpoints {
+    type Part = Checkpoint;
+    type Height = Checkpoint;
+
+    fn wanted(&self) -> Wanted {
+        Wanted::Checkpoints
     }
 
-    /// True proofs of heights in this range that peers claim to hold, each with its peer, the highest last.
-    pub(super) fn footholds(
+    fn take(&mut self, checkpoint: Checkpoint, _: u64) -> Result<Option<Checkpoint>, Falsehood> {
+        if checkpoint.id() != self.0 {
+            return Err(Falsehood::Checkpoint);
+        }
+        self.0 = checkpoint.previous;
+        Ok(Some(checkpoint))
+    }
+}
+
+impl Filler {
+    pub(super) fn link(
         &self,
-        (bottom, top): (Height, Height),
-        epochs: &Epochs,
-    ) -> Result<Vec<(ValidatorId, CheckpointProof)>, Stopped> {
-        let answers = self.ask_each(&self.peers, (bottom, top), Wanted::Foothold)?;
-        let proofs =
-            answers.iter().filter_map(|(peer, bytes)| Some((*peer, codec::decode(bytes).ok()?)));
-        let is_true = |(_, proof): &(_, CheckpointProof)| {
-            (bottom..=top).contains(&proof.checkpoint().height) && epochs.prove(proof).is_ok()
+        gap: &Gap,
+        linked: &mut Linked,
+        fetcher: &mut Fetcher,
+    ) -> Result<Outcome> {
+        let (top, started) = (*gap.end(), Instant::now());
+        let is_held =
+            |&it: &Height| self.held(it).is_some() && (it == top || started.elapsed() < TURN);
+        if let Some(lowest) = (gap.start().0..=top.0).rev().map(Height).take_while(is_held).last() {
+            linked.heights.add(lowest..=top);
+            return Ok(Outcome::Progress);
+        }
+        let (Some(expected), Ok(())) = (self.anchor(top), self.disk.check_room()) else {
+            return Ok(Outcome::Stopped(Obstacle::NoSource));
         };
-        let mut proofs = Vec::from_iter(proofs.filter(is_true));
-        proofs.sort_by_key(|(_, proof)| proof.checkpoint().height);
-        proofs.dedup_by_key(|(_, proof)| proof.checkpoint().height);
-        Ok(proofs)
-    }
-
-    fn ask_each(
-        &self,
-        peers: &[ValidatorId],
-        heights: (Height, Height),
-        wanted: Wanted,
-    ) -> Result<Vec<(ValidatorId, Bytes)>, Stopped> {
-        let mut answers = Vec::new();
-        self.ask_until(peers, heights, wanted, |peer, answer| {
-            answers.push((peer, answer));
-            None::<()>
-        })?;
-        Ok(answers)
-    }
-
-    /// Asks all of these peers, and returns the first thing that `accept` makes of an answer.
-    pub(super) fn ask_until<T>(
-        &self,
-        peers: &[ValidatorId],
-        (bottom, top): (Height, Height),
-        wanted: Wanted,
-        mut accept: impl FnMut(ValidatorId, Bytes) -> Option<T>,
-    ) -> Result<Option<T>, Stopped> {
-        let request = Request { nonce: rand::random(), top, bottom, skip: 0, wanted };
-        self.replies.expect(peers);
-        peers.iter().for_each(|&peer| (self.ask)(peer, request));
-        let (mut awaited, deadline) = (BTreeSet::from_iter(peers), Instant::now() + PATIENCE);
-        while !awaited.is_empty()
-            && let Some((from, reply)) = self.replies.receive(deadline)?
-        {
-            if reply.nonce == request.nonce
-                && awaited.remove(&from)
-                && let Some(accepted) = accept(from, reply.parts)
-            {
-                return Ok(Some(accepted));
-            }
+        let (_, chain) = fetcher.gather((gap, expected), u64::MAX, (Checkpoints, |it| it))?;
+        let Some(lowest) = chain.last() else { return Ok(Outcome::Nothing) };
+        if !self.fits(lowest) {
+            return Ok(Outcome::Stopped(Obstacle::AnotherChain));
         }
-        Ok(None)
+        self.disk.fill_checkpoints(&chain)?;
+        linked.heights.add(lowest.height..=top);
+        Ok(Outcome::Progress)
     }
-}
-
-/// As many as are true.
-fn chain(mut bytes: &[u8], mut expected: Digest, bottom: Height) -> Vec<Checkpoint> {
-    let mut chain = Vec::new();
-    while let Ok((checkpoint, rest)) = postcard::take_from_bytes::<Checkpoint>(bytes)
-        && checkpoint.id() == expected
-        && checkpoint.height >= bottom
-    {
-        (bytes, expected) = (rest, checkpoint.previous);
-        chain.push(checkpoint);
-    }
-    chain
 }

@@ -2,15 +2,16 @@
 //!
 //! A validator that takes a peer's snapshot skips the heights before it. If it never got them, a
 //! network whose validators were each away once would end with nobody holding the whole chain.
+//! Damage makes gaps too, and `scrub` looks for it.
 //!
-//! The `filler` decides what to fill in, a `turn` at a time, and the `fetcher` whom to ask. Peers answer with a
-//! page of heights, the highest first. Each `page` is verified against the one above, so a liar can only waste time.
+//! The `filler` lists what can be done about each gap, and the `schedule` gives those tasks their turns, by the
+//! peers' `accounts`. Every request goes through the `fetcher`, and each `page` that comes back is verified
+//! against something trusted, so a liar can only waste its own share of the time.
 //!
-//! Damage makes gaps too, and `scrub` looks for it. Results whose blocks are held can be had without
-//! peers, by `recompute`, and so can heights whose blocks are `stranded`.
-//! `links` fetches the checkpoints that lead across what nobody holds, and `recent` the results that verdicts need.
-//! Stranded blocks, and damaged ones that are still `unexecuted`, are got `by_id`.
+//! The ways of filling a gap are in `whole`, `links`, `recent`, `recompute`, `stranded` and `unexecuted`. The last
+//! two get their blocks `by_id`.
 
+mod accounts;
 mod by_id;
 mod fetcher;
 pub(crate) mod filler;
@@ -18,8 +19,8 @@ mod links;
 mod page;
 mod recent;
 pub(crate) mod recompute;
+mod schedule;
 pub(crate) mod scrub;
-mod shares;
 mod stranded;
-mod turn;
 mod unexecuted;
+mod whole;

@@ -6,13 +6,14 @@
 //! the signatures in a block's QC and certificate are covered by no digest, so those are verified.
 //! Retired keys may have made them, so each must be on a statement that the digests show to be true.
 
+use serde::de::DeserializeOwned;
 use tallyrun_protocol::{
     Batch, Block, BlockResults, CertifiedBlock, Checkpoint, CommittedBlock, Digest, Epochs, Qc,
     StateCertificate, Tip, ValidatorId,
 };
 use tallyrun_store::WholeHeight;
 
-use crate::frames::backfill::{Heading, PAGE_BYTES, PAGE_HEIGHTS, Part};
+use crate::frames::backfill::{Heading, PAGE_BYTES, PAGE_HEIGHTS, Part, Wanted};
 
 /// What a peer sent cannot be the history that was asked for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,17 +39,13 @@ pub(crate) struct Page<C: Content> {
 
 /// What a page holds of each height, and how that is verified.
 pub(crate) trait Content {
+    type Part: DeserializeOwned;
     type Height;
 
-    /// Returns the height that this part completes.
-    fn take(&mut self, part: Part, bytes: u64) -> Result<Option<Self::Height>, Falsehood>;
-}
+    fn wanted(&self) -> Wanted;
 
-impl<'a> Page<Whole<'a>> {
-    /// `top` is the id of the first checkpoint.
-    pub(crate) fn new(epochs: &'a Epochs, top: Digest) -> Self {
-        Self::of(Whole { signatures: Signatures::new(epochs), expected: top, partial: None })
-    }
+    /// Returns the height that this part completes.
+    fn take(&mut self, part: Self::Part, bytes: u64) -> Result<Option<Self::Height>, Falsehood>;
 }
 
 impl<C: Content> Page<C> {
@@ -91,7 +88,12 @@ pub(crate) struct Whole<'a> {
 }
 
 impl Content for Whole<'_> {
+    type Part = Part;
     type Height = WholeHeight;
+
+    fn wanted(&self) -> Wanted {
+        Wanted::Page
+    }
 
     fn take(&mut self, part: Part, bytes: u64) -> Result<Option<WholeHeight>, Falsehood> {
         match (part, &mut self.partial) {
@@ -112,7 +114,12 @@ impl Content for Whole<'_> {
     }
 }
 
-impl Whole<'_> {
+impl<'a> Whole<'a> {
+    /// `top` is the id of the first checkpoint.
+    pub(crate) fn new(epochs: &'a Epochs, top: Digest) -> Self {
+        Self { signatures: Signatures::new(epochs), expected: top, partial: None }
+    }
+
     fn begin(&mut self, heading: Heading) -> Result<(), Falsehood> {
         let Heading { checkpoint, block, qc, parent } = &heading;
         if checkpoint.id() != self.expected {
@@ -145,7 +152,12 @@ impl Results {
 }
 
 impl Content for Results {
+    type Part = Part;
     type Height = (Checkpoint, BlockResults);
+
+    fn wanted(&self) -> Wanted {
+        Wanted::Results
+    }
 
     fn take(&mut self, part: Part, bytes: u64) -> Result<Option<Self::Height>, Falsehood> {
         match (part, &mut self.partial) {
@@ -214,7 +226,12 @@ impl Batches {
 }
 
 impl Content for Batches {
+    type Part = Part;
     type Height = Vec<Batch>;
+
+    fn wanted(&self) -> Wanted {
+        Wanted::Batches(self.block.id())
+    }
 
     fn take(&mut self, part: Part, _: u64) -> Result<Option<Vec<Batch>>, Falsehood> {
         match part {

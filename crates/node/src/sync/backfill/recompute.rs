@@ -13,8 +13,13 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use tallyrun_protocol::{BlockResults, Checkpoint, Genesis, Height};
 use tallyrun_state::{SnapshotFile, State};
-use tallyrun_store::{Disk, Heights, Reader};
+use tallyrun_store::{Disk, Error, Heights, Reader};
 
+use super::{
+    fetcher::Fetcher,
+    filler::Filler,
+    schedule::{Gap, Obstacle, Outcome},
+};
 use crate::{execution::serial, snapshots::SnapshotStore};
 
 /// It saves what it has, and pauses, once in this time.
@@ -33,21 +38,68 @@ pub(crate) struct Recompute {
 }
 
 /// One run through consecutive blocks.
-pub(super) struct Plan {
+struct Plan {
     /// Without one it begins at the genesis.
     snapshot: Option<Arc<SnapshotFile>>,
     from: Height,
     /// The heights whose results it would supply.
-    pub heights: Heights,
+    heights: Heights,
     last: Height,
-    is_state_small: bool,
 }
 
-impl Plan {
+/// With a second state a plan may take days, so none is repeated lightly.
+#[derive(Default)]
+pub(super) struct Plans {
+    chosen: Option<Plan>,
+    /// The heights whose results it has tried to compute, and which blocks were missing then.
+    tried: (Heights, Vec<Gap>),
+}
+
+impl Plans {
     /// Peers are quicker for a few heights of a long chain, but what comes from them brings its blocks
     /// again, and takes several times the space.
-    pub(super) fn is_better_than_fetching(&self) -> bool {
-        self.is_state_small && 2 * self.heights.count() >= self.last.since(self.from)
+    pub(super) fn better_than_fetching(&self, recompute: &Recompute, gaps: &Heights) -> Heights {
+        let is_better = |plan: &Plan| {
+            recompute.is_state_small() && 2 * plan.heights.count() >= plan.last.since(plan.from)
+        };
+        self.untried(recompute, gaps).filter(is_better).map(|it| it.heights).unwrap_or_default()
+    }
+
+    /// Returns the heights that the plan would execute.
+    pub(super) fn choose(&mut self, recompute: &Recompute, gaps: &Heights) -> Option<Gap> {
+        self.chosen = self.untried(recompute, gaps);
+        self.chosen.as_ref().map(|plan| plan.from + 1..=plan.last)
+    }
+
+    fn untried(&self, recompute: &Recompute, gaps: &Heights) -> Option<Plan> {
+        let is_same = self.tried.1 == recompute.history.with_blocks().gaps();
+        recompute.plan(&if is_same { gaps.without(&self.tried.0) } else { gaps.clone() })
+    }
+}
+
+impl Filler {
+    pub(super) fn compute_again(
+        &self,
+        plans: &mut Plans,
+        fetcher: &mut Fetcher,
+    ) -> Result<Outcome> {
+        let has_room = self.disk.free_bytes()? >= self.min_free_bytes;
+        let Some(plan) = plans.chosen.take().filter(|_| has_room) else {
+            return Ok(Outcome::Stopped(Obstacle::DiskSpace));
+        };
+        if let Err(error) = self.recompute.run(&plan, || fetcher.pause()) {
+            tracing::warn!("cannot compute results again: {error:#}");
+            // With room, or from an earlier state, the same heights are worth another try.
+            if matches!(error.downcast_ref(), Some(Error::Full(_))) {
+                return Ok(Outcome::Stopped(Obstacle::DiskSpace));
+            } else if self.give_up_snapshot(&error) {
+                return Ok(Outcome::Nothing);
+            }
+        }
+        let tried = Heights::from_iter(plans.tried.0.ranges().chain(plan.heights.ranges()));
+        plans.tried =
+            (tried.without(&self.history.whole_heights()), self.history.with_blocks().gaps());
+        Ok(Outcome::Progress)
     }
 }
 
@@ -57,10 +109,9 @@ impl Recompute {
     }
 
     /// For those of these heights that lack only their results, if any can be reached.
-    pub(super) fn plan(&self, gaps: &Heights) -> Option<Plan> {
+    fn plan(&self, gaps: &Heights) -> Option<Plan> {
         let blocks = self.history.with_blocks();
         let lacking = gaps.without(&self.history.with_results());
-        let is_state_small = self.is_state_small();
         blocks.ranges().rev().find_map(|held| {
             let lacking = lacking.intersection(&Heights::from_iter([held.clone()]));
             let (snapshot, from) = lacking.ranges().find_map(|range| {
@@ -70,7 +121,7 @@ impl Recompute {
             })?;
             let heights = lacking.intersection(&Heights::from_iter([from + 1..=*held.end()]));
             let last = *heights.ranges().next_back()?.end();
-            Some(Plan { snapshot, from, heights, last, is_state_small })
+            Some(Plan { snapshot, from, heights, last })
         })
     }
 
@@ -82,7 +133,7 @@ impl Recompute {
     }
 
     /// Gives up when `pause` returns false.
-    pub(super) fn run(&self, plan: &Plan, mut pause: impl FnMut() -> bool) -> Result<()> {
+    fn run(&self, plan: &Plan, mut pause: impl FnMut() -> bool) -> Result<()> {
         tracing::info!(heights = %plan.heights, from = plan.from.0, "computing lost results again");
         let mut state = self.state_of(plan.snapshot.as_deref())?;
         let (mut unconfirmed, mut confirmed) = (VecDeque::<(Checkpoint, _)>::new(), Vec::new());

@@ -3,7 +3,7 @@
 //! The block above the gap names the ones that committed, and the checkpoint above it confirms what
 //! executing them comes to.
 
-use std::{ops::RangeInclusive, time::Instant};
+use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use tallyrun_protocol::{BlockResults, CommittedBlock, Digest, Height};
@@ -11,20 +11,41 @@ use tallyrun_store::{Heights, WholeHeight};
 
 use super::{
     by_id::ById,
+    filler::Filler,
     recompute::{Recompute, TURN},
+    schedule::{Gap, Obstacle, Outcome},
 };
 use crate::{execution::serial, sync::replies::Stopped};
 
-/// The blocks wait in memory for their results. What honest validators strand is far less.
-const MAX_WORK: u64 = 1 << 30;
+/// They wait in memory for their results.
 const MAX_BLOCKS: u64 = 16_384;
+
+impl Filler {
+    pub(super) fn fill_from_stranded(&self, gap: &Gap, blocks: &mut ById) -> Result<Outcome> {
+        let top = *gap.end();
+        let (Some(expected), Ok(_)) = (self.anchor(top), self.room(top)?) else {
+            return Ok(Outcome::Stopped(Obstacle::NoSource));
+        };
+        let chain = self.recompute.stranded_in(gap, blocks)?;
+        if chain.is_empty() {
+            return Ok(blocks.outcome);
+        }
+        if let Err(error) = self.recompute.fill_in(chain, expected, || blocks.fetcher.pause()) {
+            tracing::warn!(height = top.0, "cannot fill in stranded blocks: {error:#}");
+            self.give_up_snapshot(&error);
+            return Ok(Outcome::Stopped(Obstacle::NoSource));
+        }
+        *blocks.found = Default::default();
+        Ok(Outcome::Progress)
+    }
+}
 
 impl Recompute {
     /// The blocks that lead up to the top of the gap, from the state below it and the blocks that are held since.
     /// There are none unless all are found.
     pub(super) fn stranded_in(
         &self,
-        gap: RangeInclusive<Height>,
+        gap: &Gap,
         blocks: &mut ById,
     ) -> Result<Vec<CommittedBlock>, Stopped> {
         let top = *gap.end();
@@ -37,15 +58,8 @@ impl Recompute {
             .or_else(|| Some(self.history.checkpoint(top).ok()??.block));
         let first = first.filter(|&first| top.since(first) < MAX_BLOCKS);
         let Some((first, id)) = first.zip(id) else { return Ok(Vec::new()) };
-        let (mut chain, mut work) = (Vec::new(), 0);
-        for header in blocks.headers((first, top), id, sealed)?.unwrap_or_default() {
-            let Some(whole) = blocks.whole(header)?.filter(|_| work <= MAX_WORK) else {
-                return Ok(Vec::new());
-            };
-            work += whole.batches.iter().map(|batch| batch.work()).sum::<u64>();
-            chain.push(whole);
-        }
-        Ok(chain)
+        let chain = blocks.chain(&(first..=top), id, sealed)?;
+        Ok(if chain.last().is_some_and(|it| it.block.height == top) { chain } else { Vec::new() })
     }
 
     /// The last of `chain` must come to the checkpoint with the id `expected`. Gives up when `pause` returns false.

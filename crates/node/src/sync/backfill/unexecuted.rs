@@ -5,44 +5,47 @@
 
 use std::time::{Duration, Instant};
 
+use anyhow::Result;
 use tallyrun_protocol::Height;
 use tallyrun_store::Error;
 
-use super::{by_id::ById, filler::Filler};
-use crate::sync::replies::Stopped;
+use super::{
+    by_id::ById,
+    filler::Filler,
+    schedule::{Gap, Outcome},
+};
 
-const POLL: Duration = Duration::from_millis(2);
-/// If a block takes longer to execute, the rest are left for the next round.
+/// If a block takes longer to execute, the rest are left for the next turn.
 const PATIENCE: Duration = Duration::from_secs(10);
+const POLL: Duration = Duration::from_millis(2);
 
 impl Filler {
-    pub(super) fn feed_execution(&self, blocks: &mut ById) -> Result<(), Stopped> {
-        let executed = || self.certification.progress().executed;
-        let Some(first) = self.certification.last_executed().map(|it| it.height + 1) else {
-            return Ok(());
-        };
+    /// The damaged blocks that execution is waiting for, if it is.
+    pub(super) fn unexecuted(&self) -> Option<Gap> {
+        let first = self.certification.last_executed()?.height + 1;
         if self.history.with_blocks().contains(first) {
-            return Ok(());
+            return None;
         }
         let is_damaged =
             |&it: &Height| matches!(self.history.committed(it), Err(Error::Damaged { .. }));
-        let Some(top) = (first.0..).map(Height).take_while(is_damaged).last() else {
-            return Ok(());
-        };
-        let held = |height| Some(self.history.block(height).ok()??.0);
+        Some(first..=(first.0..).map(Height).take_while(is_damaged).last()?)
+    }
+
+    pub(super) fn feed_execution(&self, gap: &Gap, blocks: &mut ById) -> Result<Outcome> {
+        let (top, held) = (*gap.end(), |height| Some(self.history.block(height).ok()??.0));
         let id = held(top).map(|it| it.id()).or_else(|| held(top + 1).map(|child| child.parent));
-        let Some(id) = id else { return Ok(()) };
-        for header in blocks.headers((first, top), id, None)?.unwrap_or_default() {
-            let Some(committed) = blocks.whole(header)? else { break };
+        let Some(id) = id else { return Ok(blocks.outcome) };
+        for committed in blocks.chain(gap, id, None)? {
             let (height, started) = (committed.block.height, Instant::now());
+            blocks.found.batches.remove(&committed.block.id());
             self.execution_queue.supply(committed);
-            while executed() < height {
+            while self.certification.progress().executed < height {
                 if started.elapsed() >= PATIENCE {
-                    return Ok(());
+                    return Ok(Outcome::Progress);
                 }
-                self.replies.ignore_for(POLL)?;
+                blocks.fetcher.rest_until(Instant::now() + POLL)?;
             }
         }
-        Ok(())
+        Ok(blocks.outcome)
     }
 }

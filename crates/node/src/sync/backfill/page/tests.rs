@@ -12,7 +12,8 @@ use crate::{
     sync::backfill::{
         fetcher::{Failure, Fetcher},
         filler,
-        links::Links,
+        links::Checkpoints,
+        whole::Foothold,
     },
 };
 
@@ -101,7 +102,7 @@ impl Truth {
     }
 
     fn page(&self) -> Page<Whole<'_>> {
-        Page::new(&self.epochs, self.heights[0].checkpoint.id())
+        Page::of(Whole::new(&self.epochs, self.heights[0].checkpoint.id()))
     }
 }
 
@@ -199,46 +200,24 @@ fn many_pages_are_on_their_way_and_one_honest_source_fills_the_holes_that_the_ot
         answers
             .offer(peer, Reply { nonce, position: 0, parts: parts.into(), then: Then::EndOfPage });
     };
-    let sources = [honest, short, false_, empty, mute].into_iter();
-    let mut fetcher = Fetcher::new(&ask, &replies, sources, Height(1));
-    let (mut filled, mut failures) = (Vec::new(), Vec::new());
-    while let Some(next) = truth.heights.get(filled.len()) {
-        let mut page = Page::new(&truth.epochs, next.checkpoint.id());
-        failures.extend(fetcher.fetch(next.checkpoint.height, &mut page).ok().unwrap());
+    let (mut fetcher, mut filled) = (Fetcher::new(&ask, &replies), Vec::new());
+    fetcher.begin_turn(vec![honest, short, false_, empty, mute]);
+    while let Some(WholeHeight { checkpoint: next, .. }) = truth.heights.get(filled.len()) {
+        let whole = || Whole::new(&truth.epochs, next.id());
+        match fetcher.fetch(&(Height(1)..=next.height), whole).unwrap() {
+            Some((_, page)) => filled.extend(page.into_iter().map(|(whole, _)| whole)),
+            None => fetcher.begin_turn(fetcher.sources.clone()),
+        }
         assert!(requests.get() >= 15);
-        filled.extend(page.heights.into_iter().map(|(whole, _)| whole));
     }
     assert!(filled == truth.heights);
+    let mut failures = fetcher.failures;
     failures.sort_by_key(|&(peer, _)| peer);
     let lied = Failure::Lied(Falsehood::Checkpoint);
     assert_eq!(
         failures,
         [(false_, lied), (empty, Failure::DoesNotHoldIt), (mute, Failure::TooSlow)]
     );
-}
-
-#[test]
-fn a_liar_that_never_fails_does_not_keep_out_a_peer_that_has_failed_once() {
-    let [honest, liar, absent] = [0, 1, 2].map(ValidatorId);
-    let (truth, (answers, replies), requests) = (Truth::up_to(1), filler::queue(), Cell::new(0));
-    let was_tried = Cell::new(false);
-    let ask = |peer, Request { nonce, .. }| {
-        was_tried.set(was_tried.get() || peer == absent);
-        requests.set(requests.get() + u32::from(peer == honest));
-        let parts = if peer == liar { encode(&truth.parts()) } else { Vec::new() };
-        answers
-            .offer(peer, Reply { nonce, position: 0, parts: parts.into(), then: Then::EndOfPage });
-    };
-    let mut fetcher = Fetcher::new(&ask, &replies, [honest, liar].into_iter(), Height(1))
-        .with_reserve([absent].into_iter());
-    // Each page is charged to its source, so these add up to a minute however fast they come.
-    for _ in 0..2_000 {
-        fetcher.fetch(Height(1), &mut truth.page()).ok().unwrap();
-        if requests.get() > 1 && was_tried.get() {
-            return;
-        }
-    }
-    panic!("the liar has stayed the only source");
 }
 
 #[test]
@@ -264,12 +243,18 @@ fn no_false_checkpoint_or_foothold_is_taken() {
         answers
             .offer(peer, Reply { nonce, position: 0, parts: parts.into(), then: Then::EndOfPage });
     };
-    let gap = (Height(2), Height(4));
-    let among = |peers: &[_]| Links { ask: &ask, replies: &replies, peers: peers.to_vec() };
-    let footholds = among(&peers).footholds(gap, &truth.epochs).ok().unwrap();
-    assert_eq!(Vec::from_iter(footholds.into_iter().map(|(_, proof)| proof)), [proof(at(2))]);
-    assert_eq!(among(&peers[1..]).checkpoints(gap, at(4).id()).ok().unwrap(), []);
-    assert_eq!(among(&peers).checkpoints(gap, at(4).id()).ok().unwrap(), [at(4), at(3), at(2)]);
+    let (gap, mut fetcher) = (Height(2)..=Height(4), Fetcher::new(&ask, &replies));
+    for peer in peers {
+        let foothold = fetcher.fetch_from(peer, &gap, Foothold(Some((&gap, &truth.epochs))));
+        let checkpoints = fetcher.fetch_from(peer, &gap, Checkpoints(at(4).id()));
+        let (foothold, checkpoints) = (foothold.unwrap(), checkpoints.unwrap());
+        assert_eq!(
+            foothold.map(|(_, page)| page[0].0.clone()),
+            (peer == honest).then(|| proof(at(2)))
+        );
+        let checkpoints = checkpoints.map(|(_, page)| Vec::from_iter(page.iter().map(|it| it.0)));
+        assert_eq!(checkpoints, (peer == honest).then(|| vec![at(4), at(3), at(2)]));
+    }
 }
 
 #[test]

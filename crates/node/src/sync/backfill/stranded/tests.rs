@@ -14,7 +14,7 @@ use super::*;
 use crate::{
     frames::backfill::Request,
     snapshots::{SnapshotStore, store::Origin},
-    sync::backfill::{filler, links::Links},
+    sync::backfill::{by_id::Found, fetcher::Fetcher, filler},
 };
 
 /// Seven blocks, each with a batch.
@@ -117,8 +117,11 @@ impl<'a> Validator<'a> {
         };
         let peers = peer.map_or(Vec::new(), |_| vec![liar, honest]);
         let history = &self.recompute.history;
-        let mut blocks = ById::new(Links { ask: &ask, replies: &replies, peers }, history, &epochs);
-        let stranded = self.recompute.stranded_in(Height(bottom)..=Height(4), &mut blocks).unwrap();
+        let (mut fetcher, mut found) = (Fetcher::new(&ask, &replies), Found::default());
+        fetcher.begin_turn(peers);
+        let mut blocks = ById::new((&mut fetcher, &mut found), history, &epochs);
+        let gap = Height(bottom)..=Height(4);
+        let stranded = self.recompute.stranded_in(&gap, &mut blocks).unwrap();
         self.recompute.fill_in(stranded, self.chain.checkpoint(4).id(), || true).unwrap();
         history.whole_heights().to_string()
     }
