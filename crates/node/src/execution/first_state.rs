@@ -8,7 +8,7 @@ use tallyrun_state::{Seal, State};
 
 use super::driver::Handles;
 
-/// A genesis with more takes long enough to build that it is worth asking the peers first, and saving it.
+/// A genesis with more takes long enough to build that it is worth asking the peers first.
 const LARGE_ACCOUNTS: u64 = 2_000_000;
 const LARGE_FILE_BYTES: u64 = 64 << 20;
 
@@ -30,7 +30,7 @@ pub(super) fn load(shared: &Handles, is_disk_empty: bool) -> Result<Option<(Stat
     }))
 }
 
-pub(super) fn is_genesis_large(Handles { config, genesis, .. }: &Handles) -> bool {
+fn is_genesis_large(Handles { config, genesis, .. }: &Handles) -> bool {
     match genesis.opening {
         Opening::Development { accounts } => accounts > LARGE_ACCOUNTS,
         Opening::File { .. } => (config.balances.iter().flat_map(fs::metadata))

@@ -80,7 +80,15 @@ async fn a_restart_goes_on_from_the_last_delta_before_any_that_is_damaged_or_mis
 
 #[tokio::test]
 async fn deltas_follow_a_large_genesis_until_there_is_a_snapshot() {
-    let mut network = Network::with_accounts(1, 2_000_001);
+    follow_the_genesis(Network::with_accounts(1, 2_000_001)).await;
+}
+
+#[tokio::test]
+async fn deltas_follow_a_small_genesis_too() {
+    follow_the_genesis(Network::lay_out(1)).await;
+}
+
+async fn follow_the_genesis(mut network: Network) {
     let data = network.config(0).data.clone();
     let genesis = data.join("snapshots/genesis");
     // An idle chain has grown enough for a delta after 64 blocks, and for a snapshot after 512.

@@ -24,7 +24,7 @@ use crate::{
     gaps::{read_chain, start_by_snapshot},
     network::{Network, OPENING_CASH, PAYEE, PAYER, eventually},
     sieve::sieve,
-    snapshots::{cash, frequent, pruned_past, running, snapshot_above, snapshots},
+    snapshots::{cash, frequent, is_fetching, pruned_past, running, snapshot_above, snapshots},
 };
 
 fn pruning() -> History {
@@ -229,7 +229,7 @@ async fn a_snapshot_is_kept_though_its_epoch_ends_while_it_is_fetched() {
     let (_release, held) = mpsc::channel::<()>();
     let before_block = Box::new(move |_: &_, _: &mut _| _ = held.recv());
     network.start(3, Hooks { before_block: Some(before_block), ..Hooks::default() });
-    eventually(async || fs::read_dir(data.join("snapshots")).ok()?.next()?.ok()).await;
+    eventually(async || is_fetching(&data).then_some(())).await;
 
     let offered = network.until(0, |_| true).await.certified;
     replace_keys(&mut network, 1).await;

@@ -52,6 +52,12 @@ pub(crate) fn snapshots(data: &Path) -> Vec<(Height, PathBuf)> {
     all
 }
 
+/// Whether it has begun to write a peer's snapshot.
+pub(crate) fn is_fetching(data: &Path) -> bool {
+    let mut files = fs::read_dir(data.join("snapshots")).into_iter().flatten().flatten();
+    files.any(|file| file.path().file_stem().is_some_and(|stem| stem == "fetched-draft"))
+}
+
 pub(crate) async fn snapshot_above(network: &mut Network, validator: usize, height: Height) {
     let data = network.config(validator).data.clone();
     eventually(async || snapshots(&data).pop().filter(|newest| newest.0 > height)).await;

@@ -296,11 +296,9 @@ async fn the_patience_that_a_lone_liar_has_earned_ends_when_the_others_are_back(
     }
     let data = network.config(3).data.clone();
     let fall_silent = async { while source.serve(source.offer.clone(), dying).await < 2 {} };
-    let has_begun =
-        || data.join("snapshots").read_dir().is_ok_and(|mut drafts| drafts.next().is_some());
     tokio::select! {
         () = fall_silent => panic!("the victim gave up by itself"),
-        () = eventually(async || has_begun().then_some(())) => {}
+        () = eventually(async || crate::snapshots::is_fetching(&data).then_some(())) => {}
     }
     [1, 2].into_iter().for_each(|peer| network.start(peer, Hooks::default()));
     let fetched = snapshot_above(&mut network, 3, height);
