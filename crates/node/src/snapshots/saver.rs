@@ -49,7 +49,7 @@ impl Saver {
         if store.has_base() {
             state.log_changes_above(start.height);
         }
-        let base = store.newest_below(start.height + 1).map(|base| base.checkpoint().time);
+        let base = store.newest_below(start.height + 1).map(|base| base.checkpoint());
         let schedule = Schedule::new(settings, who, &start, base, Instant::now());
         Self {
             writers,

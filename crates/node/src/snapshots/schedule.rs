@@ -5,7 +5,7 @@
 
 use std::time::{Duration, Instant};
 
-use tallyrun_protocol::{Checkpoint, Height, Timestamp, ValidatorId};
+use tallyrun_protocol::{Checkpoint, Height, ValidatorId};
 
 use crate::setup::config::History;
 
@@ -16,6 +16,9 @@ const BLOCK_WORK: u64 = 4 << 10;
 /// A snapshot lasts for one period more for each so many of its bytes, as long as deltas follow it.
 const BYTES_PER_PERIOD: u64 = 512 << 20;
 const MAX_PERIODS: u64 = 5;
+/// Retention keeps the blocks since the older of two snapshots. So one is also due once the chain has grown by this part
+/// of the budget, unless it would write more than it frees.
+const SNAPSHOTS_PER_BUDGET: u64 = 4;
 /// A delta is put off until the chain has grown by this part of what a snapshot waits for.
 const DELTAS_PER_MIN_WORK: u64 = 8;
 /// Its changes wait in memory, so a delta is also due each time that the chain has grown by this much.
@@ -32,8 +35,12 @@ pub(crate) struct Schedule {
     taken_at: Instant,
     /// The period in which that was.
     taken_in: u64,
-    /// Retention needs a snapshot, and so do the deltas after a small genesis. So if there is none yet, one is
-    /// due at the first delta's time at which `done` would be this much.
+    /// The chain's work then.
+    taken_after: u64,
+    /// After so much more work, the retention budget asks for the next.
+    budget_work: u64,
+    /// Retention needs a snapshot. So if there is none yet, one is due at the first delta's time at which `done`
+    /// would be this much.
     first_at: Option<u64>,
     delta_period_ms: u64,
     /// The period for deltas that the last committed block is in.
@@ -43,12 +50,12 @@ pub(crate) struct Schedule {
 }
 
 impl Schedule {
-    /// `snapshot_time` is that of the newest snapshot, if there is one, which deltas may have led on to `start`.
+    /// `snapshot` is the checkpoint of the newest snapshot, if there is one, which deltas may have led on to `start`.
     pub(crate) fn new(
         settings: &History,
         (me, validators): (ValidatorId, usize),
         start: &Checkpoint,
-        snapshot_time: Option<Timestamp>,
+        snapshot: Option<Checkpoint>,
         now: Instant,
     ) -> Self {
         let period_ms = settings.snapshot_period_ms.get();
@@ -62,14 +69,17 @@ impl Schedule {
             done: 0,
             taken_at: now,
             taken_in: 0,
-            first_at: snapshot_time.is_none().then_some(1 + cohort),
+            taken_after: work(&snapshot.unwrap_or(*start)),
+            budget_work: settings
+                .retention_bytes()
+                .map_or(u64::MAX, |it| it / SNAPSHOTS_PER_BUDGET),
+            first_at: snapshot.is_none().then_some(1 + cohort),
             delta_period_ms: settings.delta_period_ms.get(),
             delta_period: start.time.0 / settings.delta_period_ms,
             delta_done: 0,
         };
         (schedule.period, schedule.done) = schedule.place(start);
-        (schedule.taken_in, _) =
-            schedule.place(&Checkpoint { time: snapshot_time.unwrap_or(start.time), ..*start });
+        (schedule.taken_in, _) = schedule.place(&snapshot.unwrap_or(*start));
         schedule.delta_was_due(start);
         schedule
     }
@@ -80,13 +90,16 @@ impl Schedule {
         &mut self,
         checkpoint: &Checkpoint,
         now: Instant,
-        kept_bytes: impl FnOnce() -> u64,
+        kept_bytes: impl Fn() -> u64,
     ) -> bool {
-        let (period, done) = self.place(checkpoint);
+        let ((period, done), taken_after) = (self.place(checkpoint), work(checkpoint));
         let is_new_period = period != std::mem::replace(&mut self.period, period);
         if !self.is_first_due(checkpoint, done) {
             let lasts = || (1 + kept_bytes() / BYTES_PER_PERIOD).min(MAX_PERIODS);
-            if !is_new_period || done == self.done || period < self.taken_in + lasts() {
+            let is_time = is_new_period && done != self.done && period >= self.taken_in + lasts();
+            let grown = taken_after.saturating_sub(self.taken_after);
+            let is_needed = grown >= self.budget_work.max(self.min_work) && grown >= kept_bytes();
+            if !is_time && !is_needed {
                 return false;
             }
             self.done = done;
@@ -95,7 +108,8 @@ impl Schedule {
                 return false;
             }
         }
-        *self = Self { done, taken_at: now, taken_in: period, first_at: None, ..*self };
+        *self =
+            Self { done, taken_at: now, taken_in: period, taken_after, first_at: None, ..*self };
         true
     }
 
@@ -133,6 +147,8 @@ fn work(checkpoint: &Checkpoint) -> u64 {
 mod tests {
     use std::collections::BTreeSet;
 
+    use tallyrun_protocol::Timestamp;
+
     use super::*;
 
     /// Five blocks a second.
@@ -142,8 +158,8 @@ mod tests {
     }
 
     fn schedule(me: u16, start: &Checkpoint, now: Instant) -> Schedule {
-        let snapshot_time = (start.height > Height(0)).then_some(start.time);
-        Schedule::new(&History::default(), (ValidatorId(me), 100), start, snapshot_time, now)
+        let snapshot = (start.height > Height(0)).then_some(*start);
+        Schedule::new(&History::default(), (ValidatorId(me), 100), start, snapshot, now)
     }
 
     /// The heights of validator `me`'s snapshots of so many bytes, in ten minutes.
@@ -157,13 +173,11 @@ mod tests {
 
     /// Retention keeps all blocks since the older of two snapshots.
     #[test]
-    #[should_panic(expected = "known issue U21")]
     fn snapshots_are_near_enough_for_the_blocks_since_the_older_one_to_fit_the_budget() {
         let (budget_mib, block_work) = (2_000, 200_000 * 64 / 5);
         let settings = History { retention_mib: Some(budget_mib), ..History::default() };
         let (zero, start) = (Instant::now(), checkpoint(1, block_work));
-        let mut schedule =
-            Schedule::new(&settings, (ValidatorId(0), 4), &start, Some(start.time), zero);
+        let mut schedule = Schedule::new(&settings, (ValidatorId(0), 4), &start, Some(start), zero);
         let is_due = |&at: &u64| {
             let now = zero + Duration::from_millis(200 * at);
             schedule.is_due(&checkpoint(at, block_work), now, || BYTES_PER_PERIOD)
@@ -171,7 +185,7 @@ mod tests {
         let heights = Vec::from_iter((2..=3000).filter(is_due));
         let kept = heights.windows(3).map(|three| three[2] - three[0]).max().unwrap();
         let kept_mib = (kept * block_work) >> 20;
-        assert!(kept_mib <= budget_mib, "known issue U21: {kept_mib} MiB");
+        assert!(kept_mib <= budget_mib, "{kept_mib} MiB");
     }
 
     #[test]

@@ -33,6 +33,8 @@ const DELTA_EXTENSION: &str = "delta";
 const DELTAS: &str = "deltas";
 /// Each piece of a longer chunk could cost the whole chunk's patching, so then the snapshot is served alone.
 const MAX_PATCHED_CHUNK_BYTES: u64 = 4 << 20;
+/// This part of a budget is for what is written between two prunings.
+const SLACK_PARTS: u64 = 16;
 const GENESIS: &str = "genesis";
 const OWN_DRAFT: &str = "own-draft";
 const FETCHED_DRAFT: &str = "fetched-draft";
@@ -397,6 +399,17 @@ impl SnapshotStore {
     /// Those of the newest snapshot or of the saved genesis, or 0.
     pub(crate) fn base_bytes(&self) -> u64 {
         self.newest_stack().map_or(0, |stack| stack.base.bytes())
+    }
+
+    /// What a budget for the whole folder leaves for history.
+    pub(crate) fn left_of(&self, budget: u64) -> u64 {
+        let files = self.files.lock();
+        let bases = Vec::from_iter(files.genesis.iter().chain(&files.kept).map(|it| it.bytes()));
+        // The next snapshot takes the older one's place, and is written faster than pruning would follow.
+        let bases = 2 * bases.into_iter().max().unwrap_or(0);
+        let spares = files.spares.iter().map(|spare| spare.bytes());
+        let others: u64 = spares.chain(files.deltas.iter().map(|delta| delta.bytes())).sum();
+        (budget - budget / SLACK_PARTS).saturating_sub(bases + others)
     }
 
     /// Whether it has a snapshot or the genesis, for deltas to follow.

@@ -154,7 +154,10 @@ impl SnapshotWriter {
     }
 
     fn exceeded_budget(&self) -> Option<u64> {
-        self.shared.config.history.retention_bytes().filter(|&it| self.disk.used_bytes() > it)
+        let budget = self.shared.config.history.retention_bytes();
+        budget
+            .map(|it| self.shared.snapshot_store.left_of(it))
+            .filter(|&it| self.disk.used_bytes() > it)
     }
 
     fn prune(&self) -> Result<()> {

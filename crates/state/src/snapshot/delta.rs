@@ -93,6 +93,10 @@ impl DeltaFile {
         &self.file.source.path
     }
 
+    pub fn bytes(&self) -> u64 {
+        self.file.source.len
+    }
+
     pub fn seal(&self) -> Option<&Seal> {
         self.file.index.seal.as_ref()
     }

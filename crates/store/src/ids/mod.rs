@@ -14,7 +14,7 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
     },
 };
 
@@ -51,6 +51,8 @@ pub(crate) struct Ids {
     parts: RwLock<Parts>,
     /// Held while runs are merged or rebuilt.
     rewriting: Mutex<()>,
+    /// The most that the merges under way will write.
+    merging_bytes: AtomicU64,
 }
 
 #[derive(Debug)]
@@ -163,6 +165,7 @@ impl Ids {
             ids_per_run,
             parts: parts.into(),
             rewriting: Mutex::default(),
+            merging_bytes: AtomicU64::default(),
         }
     }
 
@@ -215,7 +218,8 @@ impl Ids {
     }
 
     pub(crate) fn bytes(&self) -> u64 {
-        self.parts.read().runs.iter().map(|run| run.bytes()).sum()
+        let runs: u64 = self.parts.read().runs.iter().map(|run| run.bytes()).sum();
+        runs + self.merging_bytes.load(SeqCst)
     }
 
     /// Turns the entries in memory into a run, if there are enough.
@@ -302,7 +306,8 @@ impl Ids {
         let level =
             runs.chunk_by(|a, b| a.span.level == b.span.level).rfind(|it| it.len() >= FAN_IN);
         let Some(inputs) = level.map(|runs| &runs[..FAN_IN]) else { return Ok(false) };
-        if !has_room(inputs.iter().map(|run| run.bytes()).sum()) {
+        let bytes = inputs.iter().map(|run| run.bytes()).sum();
+        if !has_room(bytes) {
             return Ok(false);
         }
         let (oldest, latest) = (inputs[0].span, inputs[FAN_IN - 1].span);
@@ -325,7 +330,10 @@ impl Ids {
             }
             pause() && has_room(0)
         };
-        let Some(merged) = self.join(span, inputs, floor, goes_on)? else { return Ok(false) };
+        self.merging_bytes.fetch_add(bytes, SeqCst);
+        let merged = self.join(span, inputs, floor, goes_on);
+        self.merging_bytes.fetch_sub(bytes, SeqCst);
+        let Some(merged) = merged? else { return Ok(false) };
         {
             let runs = &mut self.parts.write().runs;
             let at = runs.partition_point(|run| run.span.first < oldest.first);
