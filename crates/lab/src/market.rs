@@ -4,12 +4,14 @@
 //! Nearly everything settles for as long as it runs, because every account restocks from the market
 //! account in larger lots than it sells in, and at a rate in proportion to its sales.
 
+use std::num::NonZeroU64;
+
 use anyhow::{Result, ensure};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tallyrun_protocol::{
     AccountId, AssetId, PartyId, Transaction,
-    development::{MARKET_ACCOUNTS, MEMBERS, security_of},
+    development::{MARKET_ACCOUNTS, MEMBERS, SECURITIES, security_of},
 };
 
 pub const MARKET_ACCOUNT: AccountId = AccountId(0);
@@ -27,6 +29,8 @@ pub struct Market {
     /// The running total of the members' shares.
     busyness: Vec<f64>,
     sender: Option<PartyId>,
+    /// Securities and buyers fall into so many classes, and an account buys only those of its own.
+    classes: u64,
 }
 
 /// One member's ordinary accounts: `first`, and every hundredth after it.
@@ -62,7 +66,13 @@ impl Market {
             books: (0..MEMBERS).map(book).collect(),
             busyness: busyness.collect(),
             sender: None,
+            classes: 1,
         })
+    }
+
+    /// An account buys only so many securities from others, instead of all in time.
+    pub fn with_portfolios_of(self, securities: Option<NonZeroU64>) -> Self {
+        Self { classes: securities.map_or(1, |it| SECURITIES.div_ceil(it.get())), ..self }
     }
 
     /// Only what `member` sends, independent of every other member's stream.
@@ -89,7 +99,7 @@ impl Market {
             }
             300..405 => (MARKET_ACCOUNT, own, 32),
             405..510 => (own, MARKET_ACCOUNT, 4),
-            _ => (own, self.other_than(own), 4),
+            _ => (own, self.buyer_from(own), 4),
         };
         let quantity = self.rng.random_range(1..=largest_lot);
         let price = 100 + asset.0 % 200 + self.rng.random_range(0..10);
@@ -105,6 +115,16 @@ impl Market {
         let Book { first, count, zipf_span } = self.books[member.0 as usize];
         let rank = (1.0 + zipf_span * self.rng.random::<f64>()).powi(ZIPF_ROOT) as u64;
         AccountId(first + MEMBERS * ((rank + member.0).wrapping_mul(SCATTER) % count))
+    }
+
+    /// An account that is drawn as usual, or the nearest of its member's that buys this seller's security.
+    fn buyer_from(&mut self, seller: AccountId) -> AccountId {
+        let drawn = self.other_than(seller);
+        let Book { first, count, .. } = self.books[(drawn.0 % MEMBERS) as usize];
+        let (place, classes) = ((drawn.0 - first) / MEMBERS, self.classes.min(count));
+        let group = (place / classes).min(count / classes - 1);
+        let buyer = first + MEMBERS * (group * classes + security_of(seller).0 % classes);
+        if buyer == seller.0 { drawn } else { AccountId(buyer) }
     }
 
     fn other_than(&mut self, own: AccountId) -> AccountId {
@@ -169,5 +189,19 @@ mod tests {
         for member in (0..MEMBERS).map(PartyId) {
             assert!(market.of_member(member).take(100).all(|sent| sender(&sent) == member));
         }
+    }
+
+    #[test]
+    fn with_portfolios_hardly_any_account_buys_more_securities_than_those() {
+        let market = Market::new(50_000, 4).unwrap().with_portfolios_of(NonZeroU64::new(4));
+        let mut bought = std::collections::BTreeSet::new();
+        for transaction in market.take(3_000_000) {
+            if let Transaction::Trade { from, to, asset, .. } = transaction
+                && ![from, to].contains(&MARKET_ACCOUNT)
+            {
+                bought.insert((to, asset));
+            }
+        }
+        assert!((100_000..201_000).contains(&bought.len()), "{}", bought.len());
     }
 }

@@ -54,7 +54,7 @@ pub(crate) fn of_trace(rows: Vec<Row>) -> Vec<Arrivals> {
 
 /// For each member. Together they send exactly the rate in every second, each at random moments.
 pub(crate) fn of_market(load: &Load, accounts: u64, seed: u64) -> Result<Vec<Arrivals>> {
-    let market = Market::new(accounts, seed)?;
+    let market = Market::new(accounts, seed)?.with_portfolios_of(load.portfolio);
     let of_member = |member: PartyId| {
         let load = load.clone();
         let mut rng = ChaCha8Rng::seed_from_u64(!seed);

@@ -58,6 +58,10 @@ pub(crate) enum Metric {
     MaxLagWork,
     /// The most memory that a validator has taken, as a share of what the manual's formula gives then.
     MemoryShareOfFormula,
+    /// The most memory that a validator had taken by the window's end.
+    MemoryMib,
+    /// The most that a validator's data folder took, as a share of its retention budget.
+    FolderShareOfBudget,
     // Of the whole run.
     RecoveryMs,
     /// The same, only of the faults whose end heals the network. This is what P4 promises.

@@ -59,6 +59,8 @@ pub(crate) struct Findings {
     pub loads: BTreeMap<ValidatorId, Load>,
     /// The most memory that an honest validator had taken by the end of each second.
     pub rss_kib: Vec<u64>,
+    /// The most that an honest validator's folder took of its retention budget at the end of each second.
+    pub budget_shares: Vec<f64>,
     pub lab_cpu_us: u64,
     /// During the load, if there is an emulator.
     pub packets: Option<Counts>,
@@ -191,6 +193,9 @@ impl Findings {
         self.returns.extend(machine.returns);
         self.progress.add(&machine.progress);
         self.loads.extend(machine.loads);
+        self.budget_shares.resize(self.budget_shares.len().max(machine.budget_shares.len()), 0.0);
+        let shares = self.budget_shares.iter_mut().zip(machine.budget_shares);
+        shares.for_each(|(most, share)| *most = share.max(*most));
         self.rss_kib.resize(self.rss_kib.len().max(machine.rss_kib.len()), 0);
         self.rss_kib.iter_mut().zip(machine.rss_kib).for_each(|(most, kib)| *most = kib.max(*most));
         self.verdict.census.extend(machine.verdict.census);

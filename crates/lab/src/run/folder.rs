@@ -1,6 +1,6 @@
-//! Copies and removes a validator's data.
+//! Copies, measures and removes a validator's data.
 
-use std::{fs, io, path::Path};
+use std::{fs, io, os::unix::fs::MetadataExt, path::Path};
 
 /// Replaces `to` with a copy of `from`.
 pub(crate) fn copy_folder(from: &Path, to: &Path) -> io::Result<()> {
@@ -12,6 +12,15 @@ pub(crate) fn copy_folder(from: &Path, to: &Path) -> io::Result<()> {
         if entry.file_type()?.is_dir() { copy_folder(&from, &to)? } else { _ = fs::copy(from, to)? }
     }
     Ok(())
+}
+
+/// What it takes on the disk. Files may come and go meanwhile.
+pub(crate) fn folder_bytes(folder: &Path) -> u64 {
+    let bytes = |entry: fs::DirEntry| match entry.metadata() {
+        Ok(file) if file.is_dir() => folder_bytes(&entry.path()),
+        file => file.map_or(0, |file| file.blocks() * 512),
+    };
+    fs::read_dir(folder).into_iter().flatten().flatten().map(bytes).sum()
 }
 
 pub(crate) fn remove_folder(folder: &Path) -> io::Result<()> {

@@ -78,6 +78,7 @@ impl Metric {
             let sum: u64 = window.seconds.clone().filter_map(|at| counts.get(at)).sum();
             (all.offered > 0).then(|| sum as f64 / window.seconds.len() as f64)
         };
+        let most = |each: &[f64]| worst(window.seconds.clone().map(|at| each.get(at).copied()));
         match self {
             Self::WorstMemberP99Ms => window.worst_member_p99(),
             Self::WorstSmallMemberP99Ms => {
@@ -131,6 +132,8 @@ impl Metric {
                     |second: usize| Some(peak_rss_mib.get(second)? / formula_mib.get(second)?);
                 worst(window.seconds.clone().map(share))
             }
+            Self::MemoryMib => most(&report.timeline.peak_rss_mib),
+            Self::FolderShareOfBudget => most(&report.timeline.budget_share),
             Self::PeakRssMib => Some(report.peak_rss_mib),
             Self::ReadyMs => Some(report.ready_ms.map_or(f64::INFINITY, |ms| ms as f64)),
             Self::AnswerAgainMs => {

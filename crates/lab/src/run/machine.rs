@@ -29,6 +29,7 @@ use super::{
     faults::Faults,
     findings::{Findings, Load},
     fleet::{Address, Fleet, Ground, Site},
+    folder::folder_bytes,
     member::Member,
     offices::Offices,
     plan::Plan,
@@ -170,10 +171,20 @@ async fn conduct(
         move || clearing?.conduct(run).err().map(|error| format!("{error:#}"))
     });
     let watching = tokio::spawn(Watch::keep(run.clone(), fleet.clone()));
-    let (history, Supervised { validators_cpu_us, lab_cpu_us, packets, lines, rss_kib, crashes }) =
-        tokio::try_join!(faults.clone().inflict_all(), async {
-            Ok(supervise(&run, fleet, part.meter).await)
-        })?;
+    let (
+        history,
+        Supervised {
+            validators_cpu_us,
+            lab_cpu_us,
+            packets,
+            lines,
+            rss_kib,
+            budget_shares,
+            crashes,
+        },
+    ) = tokio::try_join!(faults.clone().inflict_all(), async {
+        Ok(supervise(&run, fleet, part.meter).await)
+    })?;
     let (changes, failed_change) = changing.await??;
     let mut watched = watching.await?;
     reading.await?;
@@ -235,6 +246,7 @@ async fn conduct(
         }
     }
     (findings.progress, findings.lab_cpu_us) = (watched.progress, lab_cpu_us);
+    findings.budget_shares = budget_shares;
     (findings.rss_kib, findings.reads) = (rss_kib, readers.answered());
     Ok(findings)
 }
@@ -267,6 +279,7 @@ struct Supervised {
     lines: Vec<Line>,
     /// The most memory that an honest validator had taken by the end of each second.
     rss_kib: Vec<u64>,
+    budget_shares: Vec<f64>,
     /// Of those that stopped by themselves.
     crashes: Vec<String>,
 }
@@ -281,12 +294,14 @@ async fn supervise(run: &Run, fleet: &Fleet, mut meter: Meter) -> Supervised {
     take_counts();
     meter.start();
     let (before, mut rss_kib, mut crashes) = (cpu_us(), Vec::new(), Vec::new());
+    let mut budget_shares = Vec::new();
     for at_us in (0..=run.end_us()).step_by(250_000) {
         run.clock.reach(at_us).await;
         crashes.extend(fleet.sites.iter().filter_map(crash_of));
         if at_us > 0 && at_us.is_multiple_of(1_000_000) {
             meter.end_second();
             let honest = fleet.sites.iter().filter(|site| run.plan.is_honest(site.id));
+            budget_shares.push(honest.clone().filter_map(budget_share).fold(0.0, f64::max));
             let peaks = honest.map(|site| site.process.lock().usage().peak_rss_kib);
             rss_kib.push(peaks.max().unwrap_or(0));
         }
@@ -295,7 +310,20 @@ async fn supervise(run: &Run, fleet: &Fleet, mut meter: Meter) -> Supervised {
     let used = after.0.iter().zip(before.0).map(|(after, before)| after.saturating_sub(before));
     let lab_cpu_us = (after.1 - before.1).saturating_sub(packets.unwrap_or_default().cpu_us);
     let lines = meter.lines;
-    Supervised { validators_cpu_us: used.collect(), lab_cpu_us, packets, lines, rss_kib, crashes }
+    Supervised {
+        validators_cpu_us: used.collect(),
+        lab_cpu_us,
+        packets,
+        lines,
+        rss_kib,
+        budget_shares,
+        crashes,
+    }
+}
+
+fn budget_share(site: &Site) -> Option<f64> {
+    let budget = site.config.history.retention_mib?.max(1).saturating_mul(1 << 20);
+    Some(folder_bytes(&site.config.data) as f64 / budget as f64)
 }
 
 fn crash_of(site: &Site) -> Option<String> {

@@ -27,9 +27,9 @@ const STRETCH_BLOCKS: u64 = 64;
 const STRETCHES_AT_ONCE: usize = 4;
 /// While it follows, a stretch waits for its last block to be made.
 const FOLLOWED_STRETCH_BLOCKS: u64 = 8;
-/// The checker is serial, and slower than the validators at their peak. So many stretches, or some minutes, can
-/// wait for it in memory, where nobody prunes them.
-const WAITING_STRETCHES: usize = 256;
+/// The checker is serial, and slower than the validators at their peak. So many stretches, or some twenty minutes,
+/// can wait for it in memory, where nobody prunes them.
+const WAITING_STRETCHES: usize = 1_024;
 const PARSED_BLOCKS: usize = 4;
 
 pub(crate) struct Readback {

@@ -151,6 +151,8 @@ pub(crate) struct Timeline {
     /// The most memory that an honest validator had taken by then, and what the manual's formula gives.
     pub peak_rss_mib: Vec<f64>,
     pub formula_mib: Vec<f64>,
+    /// Of the fullest folder that has a retention budget.
+    pub budget_share: Vec<f64>,
 }
 
 /// A recovery counts from the end of its own fault, so it says if another one lasted longer.
@@ -268,6 +270,7 @@ impl Report {
                 lag_blocks: progress.lags.iter().map(|lag| lag.blocks).collect(),
                 peak_rss_mib: findings.rss_kib.iter().map(|&kib| kib as f64 / 1024.0).collect(),
                 formula_mib: memory::formula_mib(findings),
+                budget_share: findings.budget_shares.clone(),
             },
         }
     }
