@@ -56,6 +56,20 @@ fn either_side_is_linked_again_within_a_second_of_a_restart_also_after_a_change_
 }
 
 #[test]
+fn after_a_start_a_peer_that_answers_late_is_not_given_further_handshakes() {
+    let mut world = World::new(2, Conditions { longer: 600 * MS, ..Conditions::default() });
+    world.recording = Some(Vec::new());
+    world.time_until(World::is_connected);
+    // Each end of a handshake names itself in its long headers, after the name of the other.
+    let sent = world.recording.iter().flatten().filter(|packet| packet.bytes[0] & 0x80 != 0);
+    let ends = std::collections::BTreeSet::from_iter(sent.map(|packet| {
+        let own = &packet.bytes[6 + usize::from(packet.bytes[5])..];
+        &own[..=usize::from(own[0])]
+    }));
+    assert!(ends.len() <= 4, "{} ends of handshakes", ends.len());
+}
+
+#[test]
 fn two_that_dial_each_other_at_once_keep_the_same_connection() {
     for healed_ms in (1_000..1_500).step_by(50) {
         let mut world = World::new(2, Conditions { cut: [true; 2], ..Conditions::default() });
