@@ -7,8 +7,14 @@
 //! what it lacks. So only a small part of the budget is sent live, and the rest as bulk, which waits for
 //! all else. And the budget may be more than the line carries. So on a line that has lately been full,
 //! bulk gets only a small part of it too.
+//!
+//! A peer that fetches a snapshot goes on replaying, and whichever ends first brings it back. A request for batches
+//! is worth twenty for pieces, so the two are given equal bytes, and not equal turns.
 
-use std::time::{Duration, Instant};
+use std::{
+    collections::BTreeMap,
+    time::{Duration, Instant},
+};
 
 use tallyrun_net::{Budget, Payer};
 use tallyrun_protocol::{Committee, Urgency, ValidatorId};
@@ -17,16 +23,43 @@ use tallyrun_protocol::{Committee, Urgency, ValidatorId};
 const SMALL_BYTES_PER_SECOND: f64 = (2 << 20) as f64;
 /// Bulk is tried at the whole budget again after this. Each try fills a small line for about a second.
 const RETRY_AFTER: Duration = Duration::from_secs(10);
+/// A peer's download counts as over once it has been sent no piece for this long.
+const DOWNLOAD_SILENCE: Duration = Duration::from_secs(1);
+
+/// What a peer asks for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Kind {
+    Piece,
+    OldHistory,
+    Other,
+}
 
 pub(crate) struct Rationing {
     /// Of live traffic.
     accounts: Budget,
     last_full: Option<Instant>,
+    /// When each peer was last sent a piece, and how many bytes more of old history than of pieces.
+    downloads: BTreeMap<ValidatorId, (Instant, i64)>,
 }
 
 impl Rationing {
     pub(crate) fn new() -> Self {
-        Self { accounts: Budget::new("live answers"), last_full: None }
+        Self { accounts: Budget::new("live answers"), last_full: None, downloads: BTreeMap::new() }
+    }
+
+    /// Whether the request is to be dropped in favour of the peer's download.
+    pub(crate) fn gives_way(&mut self, peer: ValidatorId, kind: Kind, now: Instant) -> bool {
+        self.downloads.retain(|_, (last, _)| now < *last + DOWNLOAD_SILENCE);
+        kind == Kind::OldHistory && self.downloads.get(&peer).is_some_and(|&(_, lead)| lead > 0)
+    }
+
+    pub(crate) fn sent(&mut self, peer: ValidatorId, kind: Kind, bytes: usize, now: Instant) {
+        if kind == Kind::Piece {
+            let (last, lead) = self.downloads.entry(peer).or_insert((now, 0));
+            (*last, *lead) = (now, *lead - bytes as i64);
+        } else if kind == Kind::OldHistory {
+            self.downloads.entry(peer).and_modify(|(_, lead)| *lead += bytes as i64);
+        }
     }
 
     pub(crate) fn line_is_full(&mut self, now: Instant) {
@@ -98,6 +131,26 @@ mod tests {
             }
             assert!((30 << 20..50 << 20).contains(&live_bytes), "{live_bytes}");
         }
+    }
+
+    #[test]
+    fn a_download_gets_as_many_bytes_as_the_replay_beside_it_which_has_all_again_afterwards() {
+        let (now, peer, mut rationing) = (Instant::now(), ValidatorId(1), Rationing::new());
+        let mut sent = [0, 0];
+        for _ in 0..1_000 {
+            for (nth, kind, bytes) in [(0, Kind::Piece, 100_000), (1, Kind::OldHistory, 2_000_000)]
+            {
+                if !rationing.gives_way(peer, kind, now) {
+                    rationing.sent(peer, kind, bytes, now);
+                    sent[nth] += bytes;
+                }
+            }
+        }
+        assert_eq!(sent, [100_000_000, 102_000_000]);
+        assert!(rationing.gives_way(peer, Kind::OldHistory, now));
+        assert!(!rationing.gives_way(peer, Kind::Other, now));
+        assert!(!rationing.gives_way(ValidatorId(2), Kind::OldHistory, now));
+        assert!(!rationing.gives_way(peer, Kind::OldHistory, now + DOWNLOAD_SILENCE));
     }
 
     #[test]
