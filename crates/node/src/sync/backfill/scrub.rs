@@ -10,6 +10,8 @@ use tallyrun_store::{Error, Heights, Reader};
 
 /// A pass begins at each start, and then this long after the last one began, or when that has ended.
 const PERIOD: Duration = Duration::from_secs(24 * 60 * 60);
+/// After a start, the cores are first left to replaying and to the links.
+const FIRST_STEP_AFTER: Duration = Duration::from_secs(5);
 /// A step ends after either of these. There is about one a second.
 const STEP_TIME: Duration = Duration::from_millis(100);
 const STEP_WORK: u64 = 32 << 20;
@@ -26,7 +28,7 @@ impl Scrub {
     pub(crate) fn new(history: Reader, gauge: Gauge) -> Self {
         let unread = history.with_results();
         gauge.set(unread.count() as i64);
-        Self { history, unread, began: Instant::now(), gauge }
+        Self { history, unread, began: Instant::now() + FIRST_STEP_AFTER, gauge }
     }
 
     pub(super) fn unread(&self) -> &Heights {
@@ -36,6 +38,9 @@ impl Scrub {
     /// The latest heights come first, in the order in which gaps are filled.
     pub(super) fn step(&mut self) {
         let (started, held) = (Instant::now(), self.history.with_results());
+        if started < self.began {
+            return;
+        }
         if self.unread.count() == 0 && self.began.elapsed() >= PERIOD {
             (self.unread, self.began) = (held.clone(), started);
         }
