@@ -1,7 +1,7 @@
 //! The execution thread's part: it begins snapshots and deltas when they are due, and hands them over.
 
 use std::{
-    sync::{Arc, mpsc},
+    sync::{Arc, atomic::Ordering::Relaxed, mpsc},
     thread,
     time::{Duration, Instant},
 };
@@ -90,6 +90,7 @@ impl Saver {
 
     /// To be asked after every committed block.
     pub(crate) fn is_snapshot_due(&mut self, checkpoint: &Checkpoint) -> bool {
+        self.schedule.is_over_budget = self.store.holds_up_retention.load(Relaxed);
         self.schedule.is_due(checkpoint, Instant::now(), || self.store.bytes_while_deltas_follow())
     }
 

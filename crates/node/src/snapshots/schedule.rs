@@ -39,6 +39,8 @@ pub(crate) struct Schedule {
     taken_after: u64,
     /// After so much more work, the retention budget asks for the next.
     budget_work: u64,
+    /// Then it asks for it at once.
+    pub is_over_budget: bool,
     /// Retention needs a snapshot. So if there is none yet, one is due at the first delta's time at which `done`
     /// would be this much.
     first_at: Option<u64>,
@@ -73,6 +75,7 @@ impl Schedule {
             budget_work: settings
                 .retention_bytes()
                 .map_or(u64::MAX, |it| it / SNAPSHOTS_PER_BUDGET),
+            is_over_budget: false,
             first_at: snapshot.is_none().then_some(1 + cohort),
             delta_period_ms: settings.delta_period_ms.get(),
             delta_period: start.time.0 / settings.delta_period_ms,
@@ -98,7 +101,8 @@ impl Schedule {
             let lasts = || (1 + kept_bytes() / BYTES_PER_PERIOD).min(MAX_PERIODS);
             let is_time = is_new_period && done != self.done && period >= self.taken_in + lasts();
             let grown = taken_after.saturating_sub(self.taken_after);
-            let is_needed = grown >= self.budget_work.max(self.min_work) && grown >= kept_bytes();
+            let is_needed = (self.is_over_budget || grown >= self.budget_work)
+                && grown >= self.min_work.max(kept_bytes());
             if !is_time && !is_needed {
                 return false;
             }
@@ -186,6 +190,17 @@ mod tests {
         let kept = heights.windows(3).map(|three| three[2] - three[0]).max().unwrap();
         let kept_mib = (kept * block_work) >> 20;
         assert!(kept_mib <= budget_mib, "{kept_mib} MiB");
+    }
+
+    #[test]
+    fn over_its_budget_a_folder_gets_snapshots_early_but_none_that_writes_more_than_it_frees() {
+        let first = |bytes| {
+            let (zero, at) = (Instant::now(), |height| checkpoint(height, 1 << 20));
+            let mut schedule = Schedule { is_over_budget: true, ..schedule(0, &at(1), zero) };
+            let clock = |height| zero + Duration::from_millis(200 * height);
+            (2..3000).find(|&height| schedule.is_due(&at(height), clock(height), || bytes))
+        };
+        assert_eq!([1 << 20, 200 << 20].map(first), [Some(75), Some(201)]);
     }
 
     #[test]

@@ -12,7 +12,7 @@ use std::{
     fs::{self, DirEntry, File},
     io,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, atomic::AtomicBool},
 };
 
 use anyhow::Result;
@@ -48,6 +48,8 @@ pub(crate) struct SnapshotStore {
     history: Option<Reader>,
     /// The heights that have not been read since the start, which forgets what was known to be damaged.
     unread: Mutex<Heights>,
+    /// The folder is over its budget, and retention can free no more until there is another snapshot.
+    pub holds_up_retention: AtomicBool,
 }
 
 /// Where a snapshot that is being written comes from. There can be one draft of each kind.
@@ -84,6 +86,7 @@ impl SnapshotStore {
             changing: Mutex::default(),
             history: None,
             unread: Mutex::default(),
+            holds_up_retention: AtomicBool::new(false),
         }
     }
 

@@ -7,6 +7,7 @@ use std::{
     fs, io,
     sync::{
         Arc,
+        atomic::Ordering::Relaxed,
         mpsc::{Receiver, RecvTimeoutError},
     },
     time::{Duration, Instant},
@@ -87,6 +88,7 @@ impl SnapshotWriter {
         let reserve = config.admission.min_free_mib.saturating_mul(2 << 20);
         snapshot_store.end_loans(!self.disk.free_bytes().is_ok_and(|free| free >= reserve));
         let pruned = self.prune().and_then(|()| Ok(snapshot_store.release_spares()?));
+        snapshot_store.holds_up_retention.store(self.exceeded_budget().is_some(), Relaxed);
         let failure = pruned.err().map(|error| format!("cannot prune history: {error:#}"));
         let earlier = std::mem::replace(&mut *trouble.lock(), failure.clone());
         if let (Some(failure), None) = (failure, earlier) {

@@ -119,7 +119,11 @@ impl Filler {
         }
         let Some(budget) = self.retention_bytes else { return Ok(Ok(u64::MAX)) };
         let budget = self.recompute.snapshot_store.left_of(budget);
-        let room = (budget / 4 * 3).saturating_sub(self.disk.used_bytes_from(top)?);
+        // Below what retention has dropped lie only the results that it must spare.
+        let is_dropped = top < self.history.floor();
+        let used =
+            if is_dropped { self.disk.used_bytes() } else { self.disk.used_bytes_from(top)? };
+        let room = (budget / 4 * 3).saturating_sub(used);
         let has_room = room > 0 && self.disk.used_bytes() <= budget;
         Ok(if has_room { Ok(room) } else { Err(Obstacle::RetentionBudget) })
     }
