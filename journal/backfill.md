@@ -88,3 +88,24 @@ peers, 5 of 60 heights had come after 139 s, and the honest one had not been ask
 
 The download of a snapshot had a fault of the same kind. Its patience doubled with every failure, also with a false chunk, which takes no time. Ten of those
 in a row let the next liar be silent for two hours. Now only a download that has run out of time doubles it.
+
+## One schedule
+
+**The problem.** A gap had come to be filled in six ways: by pages, from footholds, by checkpoints, by recent results, by ids, and by computing again. Each had its own list of peers, its own patience and its own idea
+of a turn, and forgot at the end of a call who had been slow. So a liar needed only find the way with the weakest rule, and did, four times ([LI22](bugs/li22-dripped-gap.md) to [LI25](bugs/li25-sole-holder-with-many-holes.md)).
+
+**The decision.** Every request goes through one fetcher, which charges the wait to one account for each peer. Each way is a task that does about a second's work and returns. The next turn goes to the
+peer that has taken the least, for the latest heights that it has not failed. That is fair queueing by peer, and three special rules fall out of it:
+
+- Lower gaps wait for one that all are supplying, since the same peers would serve both. They do not wait for one that only a liar supplies.
+- Checkpoints and recent results are fetched alone just when some peer lacks the whole heights. Nobody has to count whether more than f are supplying.
+- A peer that was silent for one way is the last to be asked for another.
+
+| Option | Why not |
+|---|---|
+| Equal time for each task (on paper) | A liar makes tasks, by cutting history into pieces |
+| A rest for a peer that was slow (on paper) | The only source on a slow line would rest too, while the thread had nothing else to do |
+| All tasks at once, on an executor (on paper) | Nothing would wait, but the ways would fetch the same heights side by side, and a thousand gaps would each hold pages in memory |
+
+**Costs.** A block that is wanted by its id is asked of one peer after another, where it was asked of all at once. A turn that changes the task drops the pages that were on their way. Computing again still keeps the thread until it is done,
+but no peer can draw that out.

@@ -597,10 +597,10 @@ The letters of these ids name the part that was being tested.
 | [U10](u10-a-stop-waives-honest-trades.md) | a program's stop of a thief's booking also waives the net's honest trades | fixed |
 | [U13](u13-refused-and-ordered.md) | After a restart, or once it has its vote back, a validator can order an envelope that it has refused | fixed |
 | [U14](u14-f-falls-in-silence.md) | Two removals in a row lower f without `--allow-lower-f` | fixed |
-| [U18](u18-liars-share-the-budget-for-history.md) | beside liars that ask for history, a validator may never catch up with a very busy chain | open |
+| [U18](u18-liars-share-the-budget-for-history.md) | beside liars that ask for history, a validator may never catch up with a very busy chain | fixed |
 | [U19](u19-pool-of-one.md) | the export stood still behind a pool of one connection | fixed |
 | [U20](u20-blocks-of-failed-views.md) | memory and disk grow with each failed view, until the next commit | open |
-| [U21](u21-folder-outgrows-its-budget.md) | at a very high rate, a data folder outgrows a small retention budget | open |
+| [U21](u21-folder-outgrows-its-budget.md) | at a very high rate, a data folder outgrows a small retention budget | fixed |
 | [U24](u24-restart-beside-a-mute-leader.md) | a restart beside a mute leader can take over 5 s if an epoch ends | open |
 | [X2](x2-several-days-limits-at-once.md) | Several days' limits of a mandate can fall due on one date | fixed |
 | [LI21](li21-present-height-in-a-stall.md) | In a stall, the present height was below a certified one | fixed |
@@ -633,8 +633,8 @@ The letters of these ids name the part that was being tested.
 | [LI30](li30-shard-of-any-length.md) | A record of 14 bytes made its receiver allocate 256 KiB | fixed |
 | [LI31](li31-manifest-grows-when-decoded.md) | A false manifest took twelve times its bytes once it was decoded | fixed |
 | [LI32](li32-patience-reset-by-an-offer.md) | A liar that offered now and then kept a slow download of a snapshot from ever ending | fixed |
-| [LI24](li24-dripped-recent-results.md) | A liar that alone holds recent results can keep the filling of gaps to itself | **open** |
-| [LI25](li25-sole-holder-with-many-holes.md) | History with over 16 holes, which only one peer holds, is filled in by the hour | **open** |
+| [LI24](li24-dripped-recent-results.md) | A liar that alone holds recent results can keep the filling of gaps to itself | fixed |
+| [LI25](li25-sole-holder-with-many-holes.md) | History with over 16 holes, which only one peer holds, is filled in by the hour | fixed |
 | [RE26](re26-lead-that-is-cut-off-after-a-power-cut.md) | After a power cut, a call whose lead is cut off can take just over 5 s | open in part |
 | [O42](o42-timed-call-of-a-stopped-member.md) | The check from outside timed calls that a quota rightly refused | fixed |
 | [O43](o43-a-plant-without-a-request.md) | One of the check's planted faults could change nothing | fixed |

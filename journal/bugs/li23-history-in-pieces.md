@@ -17,7 +17,7 @@ After two minutes the validator had 4,138 files open, and with a limit of 4,096 
 
 A limit of a few dozen stretches for all was not chosen. Ordinary filling makes stretches too, so an old archive would never have taken a foothold again.
 
-**Tests.** `a_liar_that_offers_a_height_at_a_time_gets_only_its_share_of_stretches` and `slow_gaps_share_the_turns_and_hold_up_no_later_one`.
+**Tests.** `a_liar_that_offers_a_height_at_a_time_gets_only_its_share_of_stretches` and `slow_gaps_that_nobody_fills_hold_up_no_later_one_and_are_all_tried_again`.
 In the tester's script, with a limit of 1,024 files, the validator stays at 19 stretches and about 120 files.
 
 **Cost.** History that only one peer holds, with more than 16 holes, comes at 16 pieces an hour. A restart renews the shares. A liar that keeps at it for days can still use up all stretches, after which no foothold is taken, as before.

@@ -1,6 +1,6 @@
 # LI25: history with over 16 holes, which only one peer holds, is filled in by the hour
 
-State: open
+State: fixed
 
 **Who found it.** The tester of the fix of [LI23](li23-history-in-pieces.md), which brought it.
 
@@ -9,6 +9,8 @@ It refuses those as if for good, which is [RE21](re21-refused-for-good-and-serve
 
 **Cause.** Each peer may begin 16 stretches in an hour, and such a peer looks just like LI23's liar.
 
-**Why it is open.** That liar could use up a validator's files, which was worse, so the fix stays. No other has been tried.
+**Fix.** The two differ in what a stretch brings. A peer now pays for one by time, as before, or by supplying eight heights. The second way counts only while fewer than half of all stretches exist.
 
-**Test.** None of its own. `a_liar_that_offers_a_height_at_a_time_gets_only_its_share_of_stretches` demands the very limit that causes it.
+**Cost.** A liar that alone holds a long history can take that half at once. It holds up no other gap with them, and the other half still goes at 16 an hour. A sole holder with a hole in every eight heights or less is as slow as before.
+
+**Tests.** `a_sole_holder_with_many_holes_supplies_all_that_lies_between_them`, and `a_peer_with_many_holes_may_go_on_and_one_that_gives_a_height_at_a_time_may_not`.

@@ -1,6 +1,6 @@
 # U21: at a very high rate, a data folder outgrows a small retention budget
 
-State: open
+State: fixed
 
 **Who found it.** The developer of [the scenario of a whole day](../whole-day.md#at-200000-a-second).
 
@@ -9,12 +9,15 @@ State: open
 **Cause.** A restart must be able to replay from the older of two snapshots, and their schedule goes by time and not by the budget. One of 512 MiB lasts for two minutes, so four minutes of blocks stay: 2,929 MiB at 64 bytes a transaction.
 The results of two horizons take 1.9 GB more, and the snapshots are outside the budget.
 
+**Fix.** The budget now covers two snapshots, the deltas and a merge of the index, and a sixteenth of it stays free. A snapshot is due for each quarter of the budget that the chain grows, and
+whenever pruning can free no more. None begins while another is being written, nor before the chain has grown by a snapshot's size, so a large state cannot keep the disk busy for nothing.
+[The journal](../recovery-at-speed.md#a-day-without-growth) has the figures.
+
 | Option | Why not |
 |---|---|
-| A snapshot for each third of the budget (on paper) | A new one replaces one that is being written, so with a large state none might be finished, and nothing pruned |
 | Keep one snapshot when over the budget, as on a full disk (on paper) | It halves the blocks, but one flipped bit then loses this disk's state |
 | Drop recent results | That was [D40](d40-retention-took-the-proofs.md) |
 
-The results alone nearly fill that budget, so no schedule can meet it.
+**Limit.** No schedule can keep to a budget that the recent results alone fill, as they fill this one. The manual says what a budget must hold.
 
-**Test.** `snapshots_are_near_enough_for_the_blocks_since_the_older_one_to_fit_the_budget`, which is expected to fail. It shows the schedule's part.
+**Tests.** `snapshots_are_near_enough_for_the_blocks_since_the_older_one_to_fit_the_budget`, `over_its_budget_a_folder_gets_snapshots_early_but_none_that_writes_more_than_it_frees`, and the scenario `steady-day`.

@@ -97,6 +97,31 @@ async fn a_liar_that_drips_a_gap_keeps_back_neither_proofs_nor_recent_results() 
 }
 
 #[tokio::test]
+async fn a_sole_holder_with_many_holes_supplies_all_that_lies_between_them() {
+    // It lacks every tenth height.
+    let rotted = |request: Request| {
+        let hole = Height(request.top.0 / 10 * 10);
+        Some(match request.wanted {
+            Wanted::Foothold if request.top == hole => {
+                Request { top: Height(hole.0 - 1), ..request }
+            }
+            Wanted::Page => Request { bottom: request.bottom.max(hole + 1), ..request },
+            Wanted::Block(_) => Request { bottom: request.top + 1, ..request },
+            _ => request,
+        })
+    };
+    let mut network = with_a_hoarder(Box::new(rotted), None).await;
+    network.stop(3);
+    come_back_after(&mut network, 200).await;
+    let (data, name) = (network.config(3).data.clone(), network.layout.genesis.network());
+    eventually(async || {
+        let gaps = tallyrun_store::Reader::inspect(&data, name).ok()?.whole_heights().gaps();
+        (gaps.len() > 17 && gaps.iter().all(|gap| gap.start() == gap.end())).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn a_liar_that_offers_a_height_at_a_time_gets_only_its_share_of_stretches() {
     let (mut offered, refusals) = (BTreeSet::new(), Arc::new(AtomicU64::new(0)));
     let counted = refusals.clone();
