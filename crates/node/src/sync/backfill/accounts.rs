@@ -22,7 +22,7 @@ const HEIGHTS_PER_STRETCH: u32 = 8;
 pub(super) struct Accounts {
     taken: BTreeMap<ValidatorId, Duration>,
     /// A peer saves up no time while it has nothing to give, so all count as having taken at least this.
-    floor: Duration,
+    pub floor: Duration,
     stretches_paid_at: BTreeMap<ValidatorId, Instant>,
 }
 
@@ -33,10 +33,6 @@ impl Accounts {
 
     pub(super) fn least_taken(&self, peers: impl Iterator<Item = ValidatorId>) -> Duration {
         peers.map(|peer| self.taken(peer)).min().unwrap_or(self.floor)
-    }
-
-    pub(super) fn raise_floor(&mut self, floor: Duration) {
-        self.floor = floor;
     }
 
     pub(super) fn charge(&mut self, peer: ValidatorId, time: Duration) {

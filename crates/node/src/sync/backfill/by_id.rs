@@ -10,7 +10,7 @@ use tallyrun_store::Reader;
 
 use super::{
     fetcher::Fetcher,
-    page::{Batches, Content, Falsehood, Signatures},
+    page::{Batches, Content, Falsehood, Plain, Signatures},
     schedule::{Gap, Obstacle, Outcome},
 };
 use crate::{frames::backfill::Wanted, sync::replies::Stopped};
@@ -38,32 +38,20 @@ pub(super) struct ById<'a, 'b> {
     pub outcome: Outcome,
 }
 
-/// The block with this id, once.
-struct Single<'a>(Digest, Option<&'a Epochs>);
-
-impl Content for Single<'_> {
-    type Part = Signed;
-    type Height = Signed;
-
-    fn wanted(&self) -> Wanted {
-        Wanted::Block(self.0)
-    }
-
-    fn take(&mut self, (block, qc): Signed, _: u64) -> Result<Option<Signed>, Falsehood> {
-        let epochs = self.1.take().filter(|_| block.id() == self.0).ok_or(Falsehood::Block)?;
-        Signatures::new(epochs).check(&block, qc.as_ref())?;
-        Ok(Some((block, qc)))
-    }
-}
-
 impl<'a, 'b> ById<'a, 'b> {
     pub(super) fn new(
         (fetcher, found): (&'a mut Fetcher<'b>, &'a mut Found),
         history: &'a Reader,
         epochs: &'a Epochs,
     ) -> Self {
-        let outcome = Outcome::Stopped(Obstacle::NoSource);
-        Self { fetcher, found, history, epochs, stranded: Vec::new(), outcome }
+        Self {
+            fetcher,
+            found,
+            history,
+            epochs,
+            stranded: Vec::new(),
+            outcome: Err(Obstacle::NoSource),
+        }
     }
 
     /// The blocks of `gap` that lead to the one with this id, from the bottom up as far as they are found, and
@@ -100,7 +88,11 @@ impl<'a, 'b> ById<'a, 'b> {
             .or_else(|| self.stranded(height, id).map(|it| (it.block, it.qc)));
         if held.is_none() {
             let epochs = self.epochs;
-            held = self.fetch(height, || Single(id, Some(epochs)))?;
+            let verify = move |(block, qc): &Signed| match block.id() == id {
+                true => Signatures::new(epochs).check(block, qc.as_ref()).map(|()| true),
+                false => Err(Falsehood::Block),
+            };
+            held = self.fetch((Wanted::Block(id), height), || Plain::single(verify))?;
         }
         self.found.blocks.extend(held.clone().map(|block| (id, block)));
         Ok(held)
@@ -118,17 +110,16 @@ impl<'a, 'b> ById<'a, 'b> {
                 Some(self.history.committed(height).ok()?.filter(|it| it.block.id() == id)?.batches)
             })
             .or_else(|| Some(self.stranded(height, id)?.batches));
-        if held.is_some() { Ok(held) } else { self.fetch(height, wanted) }
+        if held.is_some() { Ok(held) } else { self.fetch((Wanted::Batches(id), height), wanted) }
     }
 
     fn fetch<C: Content>(
         &mut self,
-        height: Height,
+        (wanted, height): (Wanted, Height),
         content: impl Fn() -> C,
     ) -> Result<Option<C::Height>, Stopped> {
-        let page = self.fetcher.fetch(&(height..=height), content)?;
-        let has_advanced = page.is_some() || self.outcome == Outcome::Progress;
-        self.outcome = if has_advanced { Outcome::Progress } else { Outcome::Nothing };
+        let page = self.fetcher.fetch((wanted, &(height..=height)), content)?;
+        self.outcome = Ok(page.is_some() || self.outcome == Ok(true));
         Ok(page.and_then(|(_, mut page)| page.pop()).map(|(fetched, _)| fetched))
     }
 

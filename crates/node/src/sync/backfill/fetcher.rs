@@ -48,10 +48,8 @@ pub(super) enum Failure {
     Lied(Falsehood),
 }
 
-type Ask<'a> = dyn Fn(ValidatorId, Request) + 'a;
-
 pub(super) struct Fetcher<'a> {
-    ask: &'a Ask<'a>,
+    ask: &'a dyn Fn(ValidatorId, Request),
     replies: &'a Receiver<Reply>,
     pub accounts: Accounts,
     /// The highest first. No two overlap.
@@ -78,7 +76,7 @@ struct Errand {
 type Fetched<C> = (ValidatorId, Vec<(<C as Content>::Height, u64)>);
 
 impl<'a> Fetcher<'a> {
-    pub(super) fn new(ask: &'a Ask<'a>, replies: &'a Receiver<Reply>) -> Self {
+    pub(super) fn new(ask: &'a dyn Fn(ValidatorId, Request), replies: &'a Receiver<Reply>) -> Self {
         Self {
             ask,
             replies,
@@ -94,17 +92,16 @@ impl<'a> Fetcher<'a> {
 
     pub(super) fn begin_turn(&mut self, sources: Vec<ValidatorId>) {
         let least = self.accounts.least_taken(sources.iter().copied());
-        self.accounts.raise_floor(least);
+        self.accounts.floor = least;
         (self.sources, self.horizon, self.waited) = (sources, least + 2 * TURN, Duration::ZERO);
     }
 
     /// Some heights from the top of `gap` down. Nothing once the turn is over, or has no source left.
     pub(super) fn fetch<C: Content>(
         &mut self,
-        gap: &Gap,
+        (wanted, gap): (Wanted, &Gap),
         content: impl Fn() -> C,
     ) -> Result<Option<Fetched<C>>, Stopped> {
-        let wanted = content().wanted();
         while self.waited < TURN && self.ask_ahead(gap, wanted) {
             if let fetched @ Some(_) = self.finish_first(content())? {
                 return Ok(fetched);
@@ -117,13 +114,13 @@ impl<'a> Fetcher<'a> {
     /// `expected` is the id of the first checkpoint.
     pub(super) fn gather<C: Content>(
         &mut self,
-        (gap, mut expected): (&Gap, Digest),
+        (wanted, gap, mut expected): (Wanted, &Gap, Digest),
         mut room: u64,
         (content, checkpoint): (impl Fn(Digest) -> C, fn(&C::Height) -> &Checkpoint),
     ) -> Result<(Vec<ValidatorId>, Vec<C::Height>), Stopped> {
         let (mut gap, mut gathered) = (gap.clone(), (Vec::new(), Vec::new()));
         while room > 0
-            && let Some((peer, page)) = self.fetch(&gap, || content(expected))?
+            && let Some((peer, page)) = self.fetch((wanted, &gap), || content(expected))?
         {
             for (height, bytes) in page {
                 if room > 0 {
@@ -140,11 +137,11 @@ impl<'a> Fetcher<'a> {
     pub(super) fn fetch_from<C: Content>(
         &mut self,
         peer: ValidatorId,
-        gap: &Gap,
+        (wanted, gap): (Wanted, &Gap),
         content: C,
     ) -> Result<Option<Fetched<C>>, Stopped> {
         self.errands.clear();
-        self.begin_errand(0, peer, gap.clone(), content.wanted());
+        self.begin_errand(0, peer, gap.clone(), wanted);
         self.finish_first(content)
     }
 

@@ -9,8 +9,8 @@ use tallyrun_store::Heights;
 use super::{
     fetcher::{Fetcher, TURN},
     filler::Filler,
-    page::{Content, Falsehood},
-    schedule::{Gap, Obstacle, Outcome},
+    page::{Falsehood, Plain},
+    schedule::{Gap, Obstacle},
 };
 use crate::frames::backfill::Wanted;
 
@@ -29,50 +29,30 @@ impl Linked {
     }
 }
 
-/// Consecutive checkpoints from the top down, the next of which has this id.
-pub(super) struct Checkpoints(pub Digest);
-
-impl Content for Checkpoints {
-    type Part = Checkpoint;
-    type Height = Checkpoint;
-
-    fn wanted(&self) -> Wanted {
-        Wanted::Checkpoints
-    }
-
-    fn take(&mut self, checkpoint: Checkpoint, _: u64) -> Result<Option<Checkpoint>, Falsehood> {
-        if checkpoint.id() != self.0 {
-            return Err(Falsehood::Checkpoint);
-        }
-        self.0 = checkpoint.previous;
-        Ok(Some(checkpoint))
-    }
+/// Consecutive checkpoints from the top down, the first of which has the id `expected`.
+pub(super) fn checkpoints(mut expected: Digest) -> Plain<'static, Checkpoint> {
+    Plain(Box::new(move |checkpoint| {
+        let is_true = std::mem::replace(&mut expected, checkpoint.previous) == checkpoint.id();
+        is_true.then_some(true).ok_or(Falsehood::Checkpoint)
+    }))
 }
 
 impl Filler {
-    pub(super) fn link(
-        &self,
-        gap: &Gap,
-        linked: &mut Linked,
-        fetcher: &mut Fetcher,
-    ) -> Result<Outcome> {
+    pub(super) fn link(&self, gap: &Gap, held: &mut Linked, fetcher: &mut Fetcher) -> Result<bool> {
         let (top, started) = (*gap.end(), Instant::now());
         let is_held =
             |&it: &Height| self.held(it).is_some() && (it == top || started.elapsed() < TURN);
         if let Some(lowest) = (gap.start().0..=top.0).rev().map(Height).take_while(is_held).last() {
-            linked.heights.add(lowest..=top);
-            return Ok(Outcome::Progress);
+            held.heights.add(lowest..=top);
+            return Ok(true);
         }
-        let (Some(expected), Ok(())) = (self.anchor(top), self.disk.check_room()) else {
-            return Ok(Outcome::Stopped(Obstacle::NoSource));
-        };
-        let (_, chain) = fetcher.gather((gap, expected), u64::MAX, (Checkpoints, |it| it))?;
-        let Some(lowest) = chain.last() else { return Ok(Outcome::Nothing) };
-        if !self.fits(lowest) {
-            return Ok(Outcome::Stopped(Obstacle::AnotherChain));
-        }
+        self.disk.check_room().map_err(|_| Obstacle::DiskSpace)?;
+        let from = (Wanted::Checkpoints, gap, self.anchor(gap)?);
+        let (_, chain) = fetcher.gather(from, u64::MAX, (checkpoints, |it| it))?;
+        let Some(lowest) = chain.last() else { return Ok(false) };
+        self.check_fit(lowest)?;
         self.disk.fill_checkpoints(&chain)?;
-        linked.heights.add(lowest.height..=top);
-        Ok(Outcome::Progress)
+        held.heights.add(lowest.height..=top);
+        Ok(true)
     }
 }

@@ -13,7 +13,7 @@ use tallyrun_protocol::{
 };
 use tallyrun_store::WholeHeight;
 
-use crate::frames::backfill::{Heading, PAGE_BYTES, PAGE_HEIGHTS, Part, Wanted};
+use crate::frames::backfill::{Heading, PAGE_BYTES, PAGE_HEIGHTS, Part};
 
 /// What a peer sent cannot be the history that was asked for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,10 +42,29 @@ pub(crate) trait Content {
     type Part: DeserializeOwned;
     type Height;
 
-    fn wanted(&self) -> Wanted;
-
     /// Returns the height that this part completes.
     fn take(&mut self, part: Self::Part, bytes: u64) -> Result<Option<Self::Height>, Falsehood>;
+}
+
+/// Heights that come as one part each, which this function verifies. It passes over one with false.
+pub(crate) struct Plain<'a, T>(pub Box<Verify<'a, T>>);
+type Verify<'a, T> = dyn FnMut(&T) -> Result<bool, Falsehood> + 'a;
+
+impl<T: DeserializeOwned> Content for Plain<'_, T> {
+    type Part = T;
+    type Height = T;
+
+    fn take(&mut self, part: T, _: u64) -> Result<Option<T>, Falsehood> {
+        Ok((self.0)(&part)?.then_some(part))
+    }
+}
+
+impl<'a, T> Plain<'a, T> {
+    /// A page of one part at most.
+    pub(crate) fn single(verify: impl FnOnce(&T) -> Result<bool, Falsehood> + 'a) -> Self {
+        let mut verify = Some(verify);
+        Self(Box::new(move |part| verify.take().ok_or(Falsehood::OutOfOrder)?(part)))
+    }
 }
 
 impl<C: Content> Page<C> {
@@ -90,10 +109,6 @@ pub(crate) struct Whole<'a> {
 impl Content for Whole<'_> {
     type Part = Part;
     type Height = WholeHeight;
-
-    fn wanted(&self) -> Wanted {
-        Wanted::Page
-    }
 
     fn take(&mut self, part: Part, bytes: u64) -> Result<Option<WholeHeight>, Falsehood> {
         match (part, &mut self.partial) {
@@ -154,10 +169,6 @@ impl Results {
 impl Content for Results {
     type Part = Part;
     type Height = (Checkpoint, BlockResults);
-
-    fn wanted(&self) -> Wanted {
-        Wanted::Results
-    }
 
     fn take(&mut self, part: Part, bytes: u64) -> Result<Option<Self::Height>, Falsehood> {
         match (part, &mut self.partial) {
@@ -228,10 +239,6 @@ impl Batches {
 impl Content for Batches {
     type Part = Part;
     type Height = Vec<Batch>;
-
-    fn wanted(&self) -> Wanted {
-        Wanted::Batches(self.block.id())
-    }
 
     fn take(&mut self, part: Part, _: u64) -> Result<Option<Vec<Batch>>, Falsehood> {
         match part {

@@ -11,15 +11,16 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use tallyrun_protocol::{BlockResults, Checkpoint, Height};
 
 use super::{
     fetcher::Fetcher,
     filler::Filler,
     page::Results,
-    schedule::{Gap, Obstacle, Outcome},
+    schedule::{Gap, Obstacle},
 };
+use crate::frames::backfill::Wanted;
 
 /// A lot has the results of about so much work. They take a fraction of its bytes.
 const LOT_WORK: u64 = 64 << 20;
@@ -29,6 +30,7 @@ const FIRST_PATIENCE: Duration = Duration::from_secs(8);
 
 #[derive(Default)]
 pub(super) struct Recent {
+    pub lots: Vec<Gap>,
     /// This round is past the heights up to here.
     above: Height,
     /// The top of the lot in hand, the highest first, and when that came.
@@ -39,18 +41,8 @@ pub(super) struct Recent {
 }
 
 impl Filler {
-    /// The heights of the next lot. They go as far down as the checkpoints are held.
-    pub(super) fn next_lot(&self, recent: &mut Recent) -> Option<Gap> {
-        let lots = self.lots().unwrap_or_default();
-        if lots.iter().all(|lot| *lot.start() <= recent.above) {
-            let rounds = recent.rounds_cut_short + u32::from(recent.is_cut_short);
-            let rounds_cut_short = if lots.is_empty() { 0 } else { rounds };
-            *recent = Recent { rounds_cut_short, ..Recent::default() };
-        }
-        lots.into_iter().find(|lot| *lot.start() > recent.above)
-    }
-
-    fn lots(&self) -> Option<Vec<Gap>> {
+    /// The lowest first. They go as far down as the checkpoints are held.
+    pub(super) fn lots(&self) -> Option<Vec<Gap>> {
         let last = self.certification.last_executed()?;
         let since = self.history.recent_since(last.height, last.time, self.min_results_ms);
         let (gaps, mut lots) = (self.history.with_results().gaps(), Vec::new());
@@ -72,40 +64,35 @@ impl Filler {
         Some(lots)
     }
 
-    pub(super) fn fetch_lot(
-        &self,
-        lot: &Gap,
-        recent: &mut Recent,
-        fetcher: &mut Fetcher,
-    ) -> Result<Outcome> {
-        if self.disk.free_bytes()? < self.min_free_bytes {
-            return Ok(Outcome::Stopped(Obstacle::DiskSpace));
-        }
-        if self.held(*lot.start()).is_some_and(|lowest| !self.fits(&lowest)) {
-            return Ok(Outcome::Stopped(Obstacle::AnotherChain));
-        }
+    pub(super) fn fetch_lot(&self, recent: &mut Recent, fetcher: &mut Fetcher) -> Result<bool> {
+        self.check_space()?;
+        ensure!(!fetcher.sources.is_empty(), Obstacle::NoSource);
+        let mut lots = recent.lots.iter().filter(|lot| *lot.start() > recent.above);
+        let lot =
+            lots.next().or(recent.lots.first()).expect("the task is listed by its lots").clone();
+        self.check_fit(&self.held(*lot.start()).ok_or(Obstacle::NoSource)?)?;
         // The lot may have been filled in another way meanwhile.
-        if recent.fetched.first().is_some_and(|(top, _)| top.height != *lot.end())
-            || recent.fetched.len() as u64 > lot.end().since(*lot.start())
-        {
+        let is_its_top = |(top, _): &(Checkpoint, _)| top.height == *lot.end();
+        if !recent.fetched.first().is_some_and(is_its_top) {
             (recent.fetched, recent.since) = (Vec::new(), None);
         }
         let rest = *lot.start()..=Height(lot.end().0 - recent.fetched.len() as u64);
-        let Some(top) = self.held(*rest.end()) else {
-            return Ok(Outcome::Stopped(Obstacle::NoSource));
-        };
-        let (_, new) = fetcher.gather((&rest, top.id()), u64::MAX, (Results::new, |it| &it.0))?;
+        let from = (Wanted::Results, &rest, self.anchor(&rest)?);
+        let (_, new) = fetcher.gather(from, u64::MAX, (Results::new, |it| &it.0))?;
         let has_advanced = !new.is_empty();
         recent.since = recent.since.or(has_advanced.then(Instant::now));
         recent.fetched.extend(new);
-        let is_whole = recent.fetched.last().is_some_and(|(it, _)| it.height == *lot.start());
+        let is_whole = recent.fetched.last().is_some_and(|(it, _)| it.height <= *lot.start());
         let patience = FIRST_PATIENCE * (1 << recent.rounds_cut_short.min(16));
         let is_late = recent.since.is_some_and(|since| since.elapsed() >= patience);
-        if is_whole || is_late || fetcher.sources.is_empty() {
-            recent.is_cut_short |= is_late;
-            (recent.above, recent.since) = (*lot.end(), None);
-            self.disk.fill_results(&Vec::from_iter(recent.fetched.drain(..).rev()))?;
+        if !is_whole && !is_late && !fetcher.sources.is_empty() {
+            return Ok(has_advanced);
         }
-        Ok(if has_advanced { Outcome::Progress } else { Outcome::Nothing })
+        let is_last = recent.lots.last() == Some(&lot);
+        recent.is_cut_short |= is_late;
+        recent.rounds_cut_short += u32::from(is_last && std::mem::take(&mut recent.is_cut_short));
+        recent.above = if is_last { Height(0) } else { *lot.end() };
+        self.disk.fill_results(&Vec::from_iter(recent.fetched.drain(..).rev()))?;
+        Ok(has_advanced || !is_last)
     }
 }

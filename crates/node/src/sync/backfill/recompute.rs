@@ -11,14 +11,14 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use tallyrun_protocol::{BlockResults, Checkpoint, Genesis, Height};
+use tallyrun_protocol::{BlockResults, Checkpoint, CommittedBlock, Genesis, Height};
 use tallyrun_state::{SnapshotFile, State};
 use tallyrun_store::{Disk, Error, Heights, Reader};
 
 use super::{
     fetcher::Fetcher,
     filler::Filler,
-    schedule::{Gap, Obstacle, Outcome},
+    schedule::{Gap, Obstacle},
 };
 use crate::{execution::serial, snapshots::SnapshotStore};
 
@@ -78,29 +78,27 @@ impl Plans {
 }
 
 impl Filler {
-    pub(super) fn compute_again(
-        &self,
-        plans: &mut Plans,
-        fetcher: &mut Fetcher,
-    ) -> Result<Outcome> {
-        let has_room = self.disk.free_bytes()? >= self.min_free_bytes;
-        let Some(plan) = plans.chosen.take().filter(|_| has_room) else {
-            return Ok(Outcome::Stopped(Obstacle::DiskSpace));
-        };
+    pub(super) fn compute_again(&self, plans: &mut Plans, fetcher: &mut Fetcher) -> Result<bool> {
+        self.check_space()?;
+        let plan = plans.chosen.take().expect("the task is listed by its plan");
         if let Err(error) = self.recompute.run(&plan, || fetcher.pause()) {
             tracing::warn!("cannot compute results again: {error:#}");
             // With room, or from an earlier state, the same heights are worth another try.
-            if matches!(error.downcast_ref(), Some(Error::Full(_))) {
-                return Ok(Outcome::Stopped(Obstacle::DiskSpace));
-            } else if self.give_up_snapshot(&error) {
-                return Ok(Outcome::Nothing);
+            ensure!(!matches!(error.downcast_ref(), Some(Error::Full(_))), Obstacle::DiskSpace);
+            if self.give_up_snapshot(&error) {
+                return Ok(false);
             }
         }
         let tried = Heights::from_iter(plans.tried.0.ranges().chain(plan.heights.ranges()));
         plans.tried =
             (tried.without(&self.history.whole_heights()), self.history.with_blocks().gaps());
-        Ok(Outcome::Progress)
+        Ok(true)
     }
+}
+
+pub(super) fn execute(state: &mut State, committed: &CommittedBlock) -> (Checkpoint, BlockResults) {
+    let (_, executed) = serial::execute(state, committed);
+    (executed.checkpoint, BlockResults { envelopes: executed.results, notices: executed.notices })
 }
 
 impl Recompute {
@@ -142,9 +140,7 @@ impl Recompute {
         while state.checkpoint().height < plan.last || unconfirmed.iter().any(is_needed) {
             let height = state.checkpoint().height + 1;
             let Ok(Some(committed)) = self.history.committed(height) else { break };
-            let (_, executed) = serial::execute(&mut state, &committed);
-            let results = BlockResults { envelopes: executed.results, notices: executed.notices };
-            unconfirmed.push_back((executed.checkpoint, results));
+            unconfirmed.push_back(execute(&mut state, &committed));
 
             let carried = committed.block.certificate.as_ref().map(|it| it.checkpoint);
             let stored = self.history.checkpoint(height).ok().flatten();

@@ -42,7 +42,8 @@ pub(super) struct Task {
 }
 
 /// Why a task cannot go on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{self:?}")]
 pub(super) enum Obstacle {
     NoSource,
     RetentionBudget,
@@ -51,13 +52,8 @@ pub(super) enum Obstacle {
     AnotherChain,
 }
 
-/// What a turn has come to.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Outcome {
-    Progress,
-    Nothing,
-    Stopped(Obstacle),
-}
+/// Whether a turn has advanced its task, or what stops that.
+pub(super) type Outcome = Result<bool, Obstacle>;
 
 /// A task that could not go on when it was last tried.
 #[derive(Clone, Copy)]
@@ -71,12 +67,12 @@ pub(super) struct Stall {
     is_resting: bool,
 }
 
+#[derive(Default)]
 struct Record {
     /// The peers that have failed it.
     failed: BTreeSet<ValidatorId>,
-    /// When they were last given another chance, and whether it has advanced since.
-    renewed_at: Instant,
-    has_advanced: bool,
+    /// When it first advanced after they were last given another chance.
+    advanced_at: Option<Instant>,
     stall: Option<Stall>,
 }
 
@@ -88,9 +84,9 @@ pub(super) struct Schedule {
 }
 
 impl Task {
-    /// A gap is filled from the top, so it is known by its bottom. Recent results are one task, whatever their gaps.
+    /// A gap is filled from the top, so it is known by its bottom.
     fn key(&self) -> (Way, Height) {
-        (self.way, if self.way == Way::Results { Height(0) } else { *self.gap.start() })
+        (self.way, *self.gap.start())
     }
 }
 
@@ -139,39 +135,28 @@ impl Schedule {
         (connected, sources): (&[ValidatorId], &[ValidatorId]),
         now: Instant,
     ) {
-        let fresh = || Record {
-            failed: BTreeSet::new(),
-            renewed_at: now,
-            has_advanced: false,
-            stall: None,
-        };
-        let record = self.records.entry(task.key()).or_insert_with(fresh);
+        let record = self.records.entry(task.key()).or_default();
         record.failed.extend(connected.iter().filter(|it| !sources.contains(it)));
-        if outcome == Outcome::Progress {
-            (record.has_advanced, record.stall) = (true, None);
+        if outcome == Ok(true) {
+            (record.advanced_at, record.stall) = (record.advanced_at.or(Some(now)), None);
         }
-        let obstacle = match outcome {
-            Outcome::Stopped(obstacle) => obstacle,
-            _ if !record.has_advanced && sources.is_empty() => Obstacle::NoSource,
-            _ => {
-                // A peer that lacked a later height, for a gap of its own, may hold this one.
-                if record.has_advanced && (sources.is_empty() || now >= record.renewed_at + RENEWAL)
-                {
-                    record.failed.clear();
-                    (record.renewed_at, record.has_advanced) = (now, false);
-                }
-                return;
+        let obstacle = match (outcome, record.advanced_at) {
+            (Err(obstacle), _) => obstacle,
+            (_, None) if sources.is_empty() => Obstacle::NoSource,
+            // A peer that lacked a later height, for a gap of its own, may hold this one.
+            (_, Some(at)) if sources.is_empty() || now >= at + RENEWAL => {
+                return *record = Record::default();
             }
+            _ => return,
         };
         let earlier = record.stall.filter(|stall| stall.obstacle == obstacle);
         let rest = earlier.map_or(FIRST_REST, |stall| LONGEST_REST.min(2 * stall.rest));
         let since = earlier.map_or(now, |stall| stall.since);
         // Work that fails gets only a tenth of the time.
-        let until = now + rest.max(9 * worked);
-        let top = *task.gap.end();
+        let (top, until) = (*task.gap.end(), now + rest.max(9 * worked));
         record.stall = Some(Stall { obstacle, top, since, rest, until, is_resting: true });
         record.failed.extend(connected);
-        record.has_advanced = false;
+        record.advanced_at = None;
     }
 
     pub(super) fn has_tried(&self, task: &Task) -> bool {

@@ -12,7 +12,7 @@ use tallyrun_store::Error;
 use super::{
     by_id::ById,
     filler::Filler,
-    schedule::{Gap, Outcome},
+    schedule::{Gap, Obstacle},
 };
 
 /// If a block takes longer to execute, the rest are left for the next turn.
@@ -31,21 +31,20 @@ impl Filler {
         Some(first..=(first.0..).map(Height).take_while(is_damaged).last()?)
     }
 
-    pub(super) fn feed_execution(&self, gap: &Gap, blocks: &mut ById) -> Result<Outcome> {
+    pub(super) fn feed_execution(&self, gap: &Gap, blocks: &mut ById) -> Result<bool> {
         let (top, held) = (*gap.end(), |height| Some(self.history.block(height).ok()??.0));
         let id = held(top).map(|it| it.id()).or_else(|| held(top + 1).map(|child| child.parent));
-        let Some(id) = id else { return Ok(blocks.outcome) };
-        for committed in blocks.chain(gap, id, None)? {
+        for committed in blocks.chain(gap, id.ok_or(Obstacle::NoSource)?, None)? {
             let (height, started) = (committed.block.height, Instant::now());
             blocks.found.batches.remove(&committed.block.id());
             self.execution_queue.supply(committed);
             while self.certification.progress().executed < height {
                 if started.elapsed() >= PATIENCE {
-                    return Ok(Outcome::Progress);
+                    return Ok(true);
                 }
                 blocks.fetcher.rest_until(Instant::now() + POLL)?;
             }
         }
-        Ok(blocks.outcome)
+        Ok(blocks.outcome?)
     }
 }

@@ -12,8 +12,8 @@ use crate::{
     sync::backfill::{
         fetcher::{Failure, Fetcher},
         filler,
-        links::Checkpoints,
-        whole::Foothold,
+        links::checkpoints,
+        whole::foothold,
     },
 };
 
@@ -204,7 +204,7 @@ fn many_pages_are_on_their_way_and_one_honest_source_fills_the_holes_that_the_ot
     fetcher.begin_turn(vec![honest, short, false_, empty, mute]);
     while let Some(WholeHeight { checkpoint: next, .. }) = truth.heights.get(filled.len()) {
         let whole = || Whole::new(&truth.epochs, next.id());
-        match fetcher.fetch(&(Height(1)..=next.height), whole).unwrap() {
+        match fetcher.fetch((Wanted::Page, &(Height(1)..=next.height)), whole).unwrap() {
             Some((_, page)) => filled.extend(page.into_iter().map(|(whole, _)| whole)),
             None => fetcher.begin_turn(fetcher.sources.clone()),
         }
@@ -245,8 +245,10 @@ fn no_false_checkpoint_or_foothold_is_taken() {
     };
     let (gap, mut fetcher) = (Height(2)..=Height(4), Fetcher::new(&ask, &replies));
     for peer in peers {
-        let foothold = fetcher.fetch_from(peer, &gap, Foothold(Some((&gap, &truth.epochs))));
-        let checkpoints = fetcher.fetch_from(peer, &gap, Checkpoints(at(4).id()));
+        let foothold =
+            fetcher.fetch_from(peer, (Wanted::Foothold, &gap), foothold(&gap, &truth.epochs));
+        let checkpoints =
+            fetcher.fetch_from(peer, (Wanted::Checkpoints, &gap), checkpoints(at(4).id()));
         let (foothold, checkpoints) = (foothold.unwrap(), checkpoints.unwrap());
         assert_eq!(
             foothold.map(|(_, page)| page[0].0.clone()),

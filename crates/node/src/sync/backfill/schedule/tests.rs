@@ -34,14 +34,13 @@ impl Thread {
             };
             let peer = *sources.iter().min_by_key(|&&peer| self.accounts.taken(peer)).unwrap();
             let (time, gives) = answer(peer, task.gap.end().0);
-            self.accounts.raise_floor(self.accounts.taken(peer));
+            self.accounts.floor = self.accounts.taken(peer);
             self.accounts.charge(peer, time);
             self.now += time;
             asked.push((peer, task.gap.end().0));
             sources.retain(|&source| gives || source != peer);
-            let outcome = if gives { Outcome::Progress } else { Outcome::Nothing };
             let left = (&self.connected[..], &sources[..]);
-            self.schedule.note(&task, (outcome, Duration::ZERO), left, self.now);
+            self.schedule.note(&task, (Ok(gives), Duration::ZERO), left, self.now);
         }
         asked
     }

@@ -2,9 +2,9 @@ use std::sync::Arc;
 
 use tallyrun_consensus::Record;
 use tallyrun_protocol::{
-    Aggregate, Batch, BatchBody, Block, BlockBody, Checkpoint, CheckpointProof, Committee, Epoch,
-    Epochs, Genesis, Signature, StateCertificate, Timestamp, ValidatorId, bls, development,
-    validity::genesis_block,
+    Aggregate, Batch, BatchBody, Block, BlockBody, Checkpoint, CheckpointProof, CommittedBlock,
+    Committee, Epoch, Epochs, Genesis, Signature, StateCertificate, Timestamp, ValidatorId, bls,
+    development, validity::genesis_block,
 };
 use tallyrun_state::{Seal, State};
 use tallyrun_store::{Config, Store};
@@ -12,6 +12,7 @@ use tempfile::TempDir;
 
 use super::*;
 use crate::{
+    execution::serial,
     frames::backfill::Request,
     snapshots::{SnapshotStore, store::Origin},
     sync::backfill::{by_id::Found, fetcher::Fetcher, filler},
@@ -121,8 +122,7 @@ impl<'a> Validator<'a> {
         fetcher.begin_turn(peers);
         let mut blocks = ById::new((&mut fetcher, &mut found), history, &epochs);
         let gap = Height(bottom)..=Height(4);
-        let stranded = self.recompute.stranded_in(&gap, &mut blocks).unwrap();
-        self.recompute.fill_in(stranded, self.chain.checkpoint(4).id(), || true).unwrap();
+        self.recompute.fill_in(&gap, self.chain.checkpoint(4).id(), &mut blocks).unwrap();
         history.whole_heights().to_string()
     }
 }
