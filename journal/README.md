@@ -117,6 +117,7 @@ All other decisions follow, by subject. [The bugs](bugs/README.md) have an index
 | [A snapshot's parts](snapshot-parts.md) | Each part has its own digests, chunks and check, under the bytes of version 3. |
 | [Filling in history](backfill.md) | History that a snapshot skipped is fetched afterwards, and verified by its hashes. |
 | [Restarts](restarts.md) | Replay skips certified signatures, and a validator takes envelopes before it may answer. |
+| [Recovery at speed](recovery-at-speed.md) | Every genesis is saved, a late handshake is not repeated, a download gets half the bytes, and the budget covers the folder. |
 
 ## Links, threads and upgrades
 

@@ -1,0 +1,65 @@
+# Recovery at speed
+
+**The problem.** After a second restart of all 100 validators, commits resumed in 5.8 to 6.7 s, where the promise is 5. Nobody had measured a return at 200,000 matched trades a second.
+And at that rate a folder took five times its budget, and memory had not been seen to level off.
+
+**The answer.** Most of the time went to work that was done for nothing: replaying a young chain from its genesis, repeating handshakes that were only late, and fetching batches in front of the snapshot that made them needless.
+No rule of the protocol has changed, and every root is still checked.
+
+The figures are from an EPYC with 32 quiet cores and without IFMA, unless they say otherwise.
+
+## A restart of all
+
+We sampled all cores with `perf` during the second restart of 34 validators on four cores. For six seconds the execution threads took as much as the ordering threads, 40% each, and the scrub took 5%.
+
+**Replay.** Every validator had loaded height 0. Deltas need a base, a genesis of 100,000 accounts was not saved, and the first snapshot waits for up to 480 MiB of chain, by cohort. So the time grew with the chain.
+Every genesis is now saved. A restart then executes at most the 5 s since the last delta.
+
+**Handshakes.** The ordering threads spent their time on key exchange, several times as much as one handshake for each link takes. A dialler began a new attempt every 500 ms. On full cores an answer takes longer than
+that, so each peer did the work again, which made the next answer later still. QUIC repeats a lost first packet by itself, after 300 and 900 ms. So just after a start an attempt now gets a second.
+
+These are single runs of `restart-all --validators 100`, all with the genesis saved. The times are in ms.
+
+| An attempt gets | First restart | Second | Until a quorum votes | Links replaced, in three starts |
+|---|---|---|---|---|
+| 500, as before | **5,428** | **5,058** | 2,408; 2,146 | 7,864 |
+| 1,000, which was chosen | 4,390 | 4,376 | 1,920; 1,739 | 4,186 |
+| 2,000 | 4,062 | 4,459 | 1,951; 1,829 | 4,596 |
+
+We also tried not to dial a peer whose own attempt was being answered. `handshakes_from_forged_addresses_keep_no_validator_out` failed at once: anybody can begin a handshake in another's name.
+
+**The scrub** took three or four of the 32 cores in those seconds, and now waits for five. We did not measure that by itself.
+
+What is left is the second of listening, rule 6's two views, and the signatures of the members' backlog, which took 14 cores for a second.
+
+## Two minutes away
+
+The first run of `long-absence` answered after 43 s, and was level after 63. Its log showed why.
+
+| Seconds | |
+|---|---|
+| 0 to 2 | It loads its state, and takes an offer |
+| 2 to 42 | It fetches the snapshot. Meanwhile it fetches all 1,100 blocks, some 2.7 GB, and replays 2.8 times as fast as the chain grows |
+| 42 to 54 | The snapshot is now 270 blocks old, so it fetches another, which takes 11.5 s |
+| 54 to 63 | It executes the rest |
+
+A peer's requests shared one queue, in which a request for batches brings megabytes, and one for a piece brings a tenth of one. Sources now give a download as many bytes as the replay beside it.
+
+| Option | Why not |
+|---|---|
+| Stop replaying during a download (on paper) | With 250 million accounts, 512 MiB are replayed long before a snapshot is there. And a liar's slow download would stop the replay |
+| Pieces always go first (on paper) | The first of those holds here too. With equal bytes, the quicker way takes at most about twice its own time |
+| Deltas after 64 MiB instead of 128 (on paper) | It would halve a restart's replay. But at 3 million transfers a second they would come faster than they can be sealed |
+
+## A day without growth
+
+**Memory** rose in earlier runs because the ledger did: in `market` every account comes to hold each of 1,000 securities. `steady-day` gives each buyer four, so whatever still grows is the validator's.
+At 200,000 a second its peak was 1,622 MiB after 80 s, and 1,665 after 280.
+
+**The folder** had three things outside its budget: the snapshots, the deltas, and the output of a merge of the index. After 285 s it held 2,630 MiB of recent results, 1,348 of blocks, 581 of deltas and 272 of snapshots.
+All are now counted. A snapshot for each quarter of the budget did not suffice, since the results took half of it: the folder reached 1.11 of 5,000 MiB. So a snapshot is also due whenever pruning can free no more.
+To begin one deletes the older, which frees its blocks at once.
+
+Counting the deltas made the room for history swing, and validators then fetched from each other what they had just pruned. The recent results had not been counted against filling, and now are.
+
+**A restart of all four** at that rate loaded its state in 0.46 s, replayed 27 blocks, and answered after 2.7 s.
