@@ -89,8 +89,8 @@ async def test_a_follower_decodes_only_the_envelope_that_it_has_reached(
     lone, full_size, monkeypatch
 ):
     height = submit_unfreezes(lone, 20 if full_size else 3, PER_ENVELOPE if full_size else 2_000)
-    decoded, check = [], t.Envelope.__post_init__
-    monkeypatch.setattr(t.Envelope, "__post_init__", lambda *it: decoded.append(check(*it)))
+    decoded, make = [], t.Content.__init__
+    monkeypatch.setattr(t.Content, "__init__", lambda *it: decoded.append(make(*it)))
     async with t.Client.open(lone.folder) as client:
         first = await anext(client.follow(height))
     assert (first.height, first.entry.transaction, len(decoded)) == (height, t.Unfreeze(17), 1)
