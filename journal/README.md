@@ -96,6 +96,7 @@ All other decisions follow, by subject. [The bugs](bugs/README.md) have an index
 | [The executor](executor.md) | A debit records a need and a change and reads nothing, which beats textbook Block-STM on a hot account. |
 | [Matched instructions](instructions.md) | Each broker sends its own side. Holds and mandates' limits are counters, so matching runs in parallel. |
 | [A whole day of instructions](whole-day.md) | An instruction can wait for a day but must be sent soon, so one that has ended is soon forgotten. |
+| [The window](window.md) | A member signs nothing that would have to wait, and both sides of a trade are turned back alike. |
 | [Matched trades in an overload](matched-overload.md) | Shares follow the counterparties, and all clients skip their lines at the same moments. |
 | [Flat instructions](flat-instructions.md) | Arrays take the place of B-trees under the same roots, and a settled trade's terms are stored once. |
 | [Larger blocks](larger-blocks.md) | Protocol 3 allows 16 MiB, but only a network that chooses them pays for them in its followers' memory. |

@@ -1,5 +1,7 @@
 # Matched trades in an overload
 
+*The weights are still there. Periods and leftovers are gone, and [the window](window.md) has taken their place.*
+
 **The problem.** Offered twice the trades that they could execute, as two instructions each, the validators stayed busy and settled almost none. After 35 s, 250 trades a second settled where 6,800 had.
 
 **The answer.** Validators share their room by whom the instructions name, so all members' lines move at one pace. And all clients skip what waits in their lines at the same moments. About four fifths

@@ -131,7 +131,7 @@ UNPROVEN = {
     "rust": "new sign sign_with verifier committee min_height survey status unverified "
     "pending_sides pending_page obligations elsewhere validators sign_with_at "
     "instructions list now sign_at declaration ask_around confirmation resume "
-    "agreed_obligations_of lines agreed_lines "
+    "agreed_obligations_of lines agreed_lines window sees_shortage "
     "agreed_obligation agreed_obligations agreed_pending_sides agreed_due agreed_list "
     "fails notices_since agreed_notices_since places agreed_names agreed_holders "
     "page_through_obligations",

@@ -38,10 +38,15 @@ def subjects(_: t.Genesis) -> Iterator[bytes]:
     return itertools.repeat(body, 1_060)
 
 
+def exchanges(_: t.Genesis) -> Iterator[bytes]:
+    return itertools.repeat(bytes(3), 1_060)
+
+
 POSTS = {
     "/v1/envelopes": [(WAIT, envelopes), (f"{WAIT}&hold=true", envelopes)],
     "/v1/submissions": [(WAIT, groups), (f"{WAIT}&hold=true", groups)],
     "/v1/inquiries": [("", subjects)],
+    "/v1/shares": [("", exchanges)],
 }
 GETS = {
     "/v1/envelopes/{id}": f"/v1/envelopes/{NOTHING}?wait=none",

@@ -16,7 +16,7 @@ use tallyrun_node::{
     config::DelayProfile,
     devnet::{self, Plan},
 };
-use tallyrun_protocol::{
+use tallyrun_protocol::{api::share::{Exchange, Share}, 
     AccountId, AssetId, Entry, Envelope, PartyId, RELEASED_PROTOCOL, Transaction,
     api::{
         BINARY,
@@ -60,10 +60,15 @@ static TARGET: LazyLock<Target> = LazyLock::new(|| {
     let group = |path| format!("POST /v1/{path} HTTP/1.0\r\ncontent-type: {BINARY}");
     let offers = Group(vec![Offer { age_ms: 200, envelope: envelope.bytes().clone() }; 2]);
     let subjects = Group(vec![Subject { expiry, body: envelope.outline().body }; 2]);
+    let (party, time) = (PartyId(0), layout.genesis.time);
+    let signature = development::party_key(party).sign(&Share::claim(network, party, time, 1));
+    let own = Some(Share { party, time, part: 1, signature });
+    let exchange = Exchange { own, since: time, known: vec![(party, 1)] };
     let mut requests = vec![
         (group("submissions?timeout_ms=1"), codec::encode(&offers)),
         (group("submissions?hold=true&timeout_ms=1"), codec::encode(&offers)),
         (group("inquiries"), codec::encode(&subjects)),
+        (group("shares"), codec::encode(&exchange)),
         (post(BINARY), envelope.bytes().to_vec()),
         (post("application/json"), serde_json::to_vec(&envelope).unwrap()),
     ];

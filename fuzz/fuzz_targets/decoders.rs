@@ -11,8 +11,8 @@ use tallyrun_node::{Config, KeyFile};
 use tallyrun_protocol::{
     Certified, CertifiedAccount, CertifiedBlock, CertifiedGuard, CertifiedLine, CertifiedPrices,
     CertifiedTurn, Committee, Envelope, Genesis, Notice, Pass, PositionsPage, StateCertificate,
-    Transaction,
-    api::{Fate, ListedObligation, Problem, Status},
+    Timestamp, Transaction,
+    api::{Fate, ListedObligation, Problem, Status, share::{Board, Exchange, Share}},
     codec,
     positions::AccountSet,
 };
@@ -23,7 +23,7 @@ static COMMITTEE: LazyLock<Committee> =
 fuzz_target!(|input: &[u8]| {
     let Some((&[kind, at, replacement], bytes)) = input.split_first_chunk() else { return };
     let case = Case { bytes, at: at.into(), replacement };
-    match kind % 18 {
+    match kind % 19 {
         0 => case.check::<Message>(drop),
         1 => case.check::<Evidence>(drop),
         2 => case.check::<Safety>(drop),
@@ -56,6 +56,10 @@ fuzz_target!(|input: &[u8]| {
         15 => case.check(|listed: ListedObligation| _ = listed.obligation.part(at.into())),
         16 => case.check(|read: CertifiedLine| _ = read.is_in(read.proof.checkpoint())),
         17 => case.check(|read: CertifiedPrices| _ = read.is_in(read.proof.checkpoint())),
+        18 => {
+            case.check(|exchange: Exchange| _ = Board::default().answer(&exchange, exchange.since));
+            case.check(|share: Share| _ = Board::default().is_news(&share, Timestamp(0)));
+        }
         _ => _ = (toml::from_slice::<Config>(bytes), serde_json::from_slice::<KeyFile>(bytes)),
     }
 });

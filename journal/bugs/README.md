@@ -284,7 +284,7 @@ The letters of these ids name the part that was being tested.
 | [CL3](cl3-envelope-without-a-verdict.md) | Python signs envelopes that never get a verdict | fixed |
 | [CL4](cl4-closed-client-spins.md) | Closing a Python client during a call makes the program spin | fixed |
 | [CL5](cl5-lookup-through-slow-proxy.md) | `lookup` gets no answer through a proxy that is slow to connect | fixed |
-| [CL6](cl6-second-side-skipped.md) | In an overload, a client can skip a valid second side until it expires | open in part |
+| [CL6](cl6-second-side-skipped.md) | In an overload, a client can skip a valid second side until it expires | fixed |
 | [CL7](cl7-hsm-after-fork.md) | A forked process cannot open a hardware module | fixed |
 | [CL8](cl8-outbox-threads.md) | Java's `Outbox` takes a thread for each payment | fixed |
 | [CL9](cl9-lists-of-a-cut-off-home.md) | While its home is cut off, a client's lists stand still, beyond `max_age` | fixed |

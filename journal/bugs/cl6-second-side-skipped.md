@@ -1,20 +1,13 @@
 # CL6: In an overload, a client can skip a valid second side until it expires
 
-State: open in part
+State: fixed
 
 **Who found it.** The tester of the clients.
 
 **How it showed.** A trade's second side, valid for a day, was sent after the date in its id by a client with a line. It expired after 31 s, while 1,299 other envelopes were certified.
 
-**Cause.** The client took that date for the time at which any side goes stale, although it binds only the first. A date in the past gave the shortest period.
+**Cause.** The client skipped signed envelopes at the end of a period, and took that date for the time at which any side goes stale, although it binds only the first. It cannot know which side it sends.
 
-**Fix.** A date that has passed does not count, since only a second side is worth sending then.
+**Fix.** Periods are gone. Signed envelopes keep their order in line, and what is to be left out is [turned back unsigned](../window.md), with an error.
 
-**A date that is near still counts.** The client cannot know which side it sends. If it went by `valid_until` alone, a line that is longer than the time to the date would let only stale first sides in, which is
-[the collapse](../matched-overload.md) that periods prevent. So a second side that is sent in the two minutes before the date can still be skipped. Once the date has passed, a new envelope with it is not.
-
-**Where else.** It was in the Rust client, and so in Python, Java and the command line too.
-
-**Test.** `a_second_side_that_is_valid_for_long_is_not_skipped_for_a_date_that_has_passed`. For what remains, `nor_is_it_skipped_for_a_date_that_is_near` is expected to fail.
-
-**Cost.** A first side that is sent too late keeps its place in line, only to fail.
+**Test.** None is left, since the client no longer looks at an instruction's dates.

@@ -10,8 +10,8 @@ With [RE23](re23-late-beside-many-expired.md)'s fix alone, four of eight such lo
 **Cause.** The line goes by age, so its front was always about to expire. Each window that opened took that envelope, and the refusal `expired` closed the window again.
 Such an envelope gave way to younger ones only while others got results.
 
-**Fix.** In its last second it gives way in any case. That refusal still closes the window, since that is the only pause before the envelope is offered again.
+**Fix.** The refusal `expired` of an envelope in its last two seconds no longer closes the window. That validator is just not offered it again. At first such an envelope gave way to younger ones instead.
 
 **Test.** `a_steady_payer_gets_through_after_an_outage_that_outlasted_its_envelopes`. It fails without the fix.
 
-**Cost.** An envelope with under a second left at a healing goes after the younger ones, and may expire.
+**Cost.** At a healing, the envelopes that are about to expire are uploaded in vain.

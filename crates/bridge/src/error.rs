@@ -29,6 +29,8 @@ pub(crate) enum Kind {
     Disk,
     /// An outbox has given up for now. The same call is safe.
     Stopped,
+    /// For want of room, and unsigned. The same call is safe.
+    TurnedBack,
     /// A panic.
     Internal,
 }

@@ -5,6 +5,7 @@
 //! ever enters the JVM or waits for the GIL, the host holds numbers and never pointers, and a new field in
 //! the protocol's types passes through without a change here.
 
+mod batcher;
 mod envelope_files;
 mod error;
 mod events;

@@ -16,6 +16,7 @@ use tokio::{sync::Mutex, task::AbortHandle, time::timeout};
 
 use crate::{
     Bridge, Form, Host,
+    batcher::Batcher,
     error::{Error, Kind},
     feed::Feed,
     form::Answer,
@@ -105,6 +106,11 @@ pub(crate) enum Operation {
     Survey {},
     OpenOutbox(Opening),
     Send(Call),
+    /// It ends only if the batcher turns nothing back.
+    ExchangeShares {
+        batcher: Id,
+        signer: Option<Lent>,
+    },
     // These have only the canonical form.
     Page {
         follower: Id,
@@ -242,6 +248,11 @@ impl Operation {
             }
             Self::OpenOutbox(opening) => json!(opening.open(host, client, within).await?).into(),
             Self::Send(_) => unreachable!("it is queued as it starts"),
+            Self::ExchangeShares { batcher, signer } => {
+                let signer = signer.map(|signer| Arc::new(signer.by(host)) as _);
+                let exchange = host.objects.get::<Batcher>(batcher)?.exchange_shares(signer);
+                json!(exchange.await).into()
+            }
             Self::Survey {} => json!(client.survey().await).into(),
             Self::Page { follower } => feed(follower)?.lock().await.page(within).await?.into(),
             Self::EndingById { id } => {

@@ -17,6 +17,7 @@ use tokio::time::timeout;
 
 use crate::{
     Form, Host,
+    batcher::Patience,
     envelope_files::EnvelopeFiles,
     error::{Error, Kind},
     form::Answer,
@@ -42,6 +43,8 @@ pub(crate) struct Opening {
     /// Its [memory file](crate::memory_file), if it is to sign without a series.
     #[serde(default)]
     memory: Id,
+    #[serde(default)]
+    patience: Patience,
 }
 
 #[derive(Deserialize)]
@@ -68,10 +71,11 @@ impl Opening {
         client: &Client,
         within: Duration,
     ) -> Result<(), Error> {
-        let Self { id, folder, series, signers, memory } = self;
+        let Self { id, folder, series, signers, memory, patience } = self;
         let engine = match series {
             Some(series) => {
-                let options = Options { series, signers: bounded(signers, host), timeout: within };
+                let (signers, patience) = (bounded(signers, host), patience.into());
+                let options = Options { series, signers, timeout: within, patience };
                 Some(tallyrun_sender::Outbox::open(&folder, client.clone(), options).await?)
             }
             None if folder.join(tallyrun_sender::Outbox::JOURNAL).exists() => {
@@ -203,6 +207,7 @@ impl From<OutboxError> for Error {
     fn from(error: OutboxError) -> Self {
         match error {
             OutboxError::Invalid(_) | OutboxError::KeyInUse => Self::invalid(error),
+            OutboxError::TurnedBack(_) => Kind::TurnedBack.because(error),
             OutboxError::Closed => Kind::Closed.because(error),
             OutboxError::ResultLost | OutboxError::Interrupted(_) => Kind::Stopped.because(error),
         }

@@ -7,13 +7,14 @@ use serde_json::{Value, json};
 use tallyrun_client::{Client, Verdict, check_signable};
 use tallyrun_pkcs11::{Pin, TokenKey, Uri};
 use tallyrun_protocol::{
-    CertifiedResult, Checkpoint, Content, Digest, Entry, Height, PartyId, PublicKey, SecretKey,
-    Signature, Timestamp, development,
+    CertifiedResult, Checkpoint, Height, PartyId, SecretKey, Signature, development,
 };
+use tallyrun_sender::Shape;
 use tokio::sync::Mutex;
 
 use crate::{
     Bridge,
+    batcher::{Batcher, Patience},
     error::Error,
     feed::{Feed, Source},
     hex_text::Hex,
@@ -39,9 +40,21 @@ pub(crate) enum Request {
     CheckSignable {
         content: Hex,
     },
-    /// For a host that gathers entries into envelopes.
-    Weigh {
+    OpenBatcher {
+        id: Id,
+        client: Id,
+        patience: Patience,
+    },
+    Gather {
+        batcher: Id,
+        number: u64,
         entry: Hex,
+    },
+    /// The numbers of the entries to sign now, by envelope, and those that are turned back.
+    TakeGathered {
+        batcher: Id,
+        most_entries: usize,
+        signers: usize,
     },
     DevelopmentSeed {
         party: PartyId,
@@ -155,20 +168,6 @@ impl Location {
     }
 }
 
-/// The most that the entry adds to an envelope. It fails unless the entry could be signed alone.
-fn weigh(entry: Entry) -> Result<Value, Error> {
-    let new_keys = entry.transaction.new_keys().len();
-    let weight = json!({ "work": entry.most_work(), "new_keys": new_keys });
-    check_signable(&Content {
-        network: Digest::ZERO,
-        expiry: Timestamp(0),
-        nonce: 0,
-        signers: vec![PublicKey([0; 32])],
-        entries: vec![entry],
-    })?;
-    Ok(weight)
-}
-
 impl Request {
     pub(crate) fn answer(self, bridge: &Bridge) -> Result<Value, Error> {
         let host = &bridge.host;
@@ -181,7 +180,15 @@ impl Request {
                 return Ok(views::envelope(&envelope.envelope()?));
             }
             Self::CheckSignable { content } => check_signable(&content.decode()?)?,
-            Self::Weigh { entry } => return weigh(entry.decode()?),
+            Self::OpenBatcher { id, client, patience } => {
+                objects.keep(id, Batcher::new(&*objects.get(client)?, patience));
+            }
+            Self::Gather { batcher, number, entry } => {
+                objects.get::<Batcher>(batcher)?.add(number, entry.decode()?)?;
+            }
+            Self::TakeGathered { batcher, most_entries, signers } => {
+                return Ok(objects.get::<Batcher>(batcher)?.take(Shape { most_entries, signers }));
+            }
             Self::DevelopmentSeed { party } => {
                 return Ok(json!(hex::encode(development::party_key(party).seed())));
             }

@@ -33,7 +33,7 @@ impl Client {
     /// That is returned too, and is then to be given as `sequel`.
     pub(crate) async fn attempt(
         &self,
-        Attempt { validator, role, taken, .. }: Attempt,
+        attempt @ Attempt { validator, role, taken, .. }: Attempt,
         envelope: &Envelope,
         earliest_ms: u64,
         sequel: Option<Awaited>,
@@ -55,7 +55,11 @@ impl Client {
             Role::Lead => Question::Submit(envelope),
             Role::Standby => Question::Hold(envelope),
         };
-        (self.ask_fate(validator, question, heard, id, Some(outline.expiry)).await, sequel)
+        let fate = self.ask_fate(validator, question, heard, id, Some(outline.expiry)).await;
+        if let (false, Err(Failure::Refused(problem))) = (taken, &fate) {
+            self.note_refusal(attempt, problem);
+        }
+        (fate, sequel)
     }
 
     /// It makes no request if a group has `heard` the answer. It is boxed, so that an envelope that waits in a

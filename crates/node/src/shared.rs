@@ -9,7 +9,7 @@
 //! | `node_status` | `ordering` | `api`, `epochs` |
 //! | `epochs` | `ordering` | `api`, `execute`, `transfer`, `backfill`, `epochs` |
 //! | `releases` | `ordering` | `api`, and whoever holds the `Post` |
-//! | `registry` | `execute` | `api` |
+//! | `registry` | `execute` | `api`, `ordering` |
 //! | `snapshot_search` | `transfer` | `api` |
 //!
 //! And these are *meeting places*, where one thread leaves something for another:
@@ -21,6 +21,7 @@
 //! | `execution_queue` | `ordering`: blocks; `api`: reads; `transfer`: a state | `execute` |
 //! | `certification` | `execute`: results; `ordering` and `execute`: certificates | `api`, `transfer` |
 //! | `tickets`, `holds` | `ordering` and `execute`: what became of an envelope | `api` |
+//! | `shares` | `api` and `ordering`: the members' shares | `api` |
 //! | `latest` | `execute`: new transactions; `api`: those of history | `api` |
 //! | `budgets` | `execute`: room for a party's admissions, and a standby's | `api` |
 //! | `snapshot_store` | `snapshots` and `transfer`: files | `queries`, `execute` |
@@ -46,6 +47,7 @@ use crate::{
     reload::Reloader,
     runtime::published::Writer,
     setup::identity::Identity,
+    shares::Shares,
     snapshots::{SnapshotStore, writer},
     sync::rival_ends::Judge,
     sync::{epochs, queries, snapshots::state_sync},
@@ -90,6 +92,12 @@ pub(crate) fn deal(
     let post = Post { links: links.clone(), releases: releases.reader(), epochs: known.clone() };
     let witness = Arc::new(crate::sync::twins::Witness::new(post.clone()));
     let latest = Arc::<Mutex<Latest>>::default();
+    let shares = Shares {
+        board: Arc::default(),
+        registry: registry.reader(),
+        epochs: known.clone(),
+        post: post.clone(),
+    };
 
     let sigverify = Arc::new(SigVerify::new(&genesis, &config.execution)?);
     let execution_queue = Arc::new(ExecutionQueue::default());
@@ -130,6 +138,7 @@ pub(crate) fn deal(
             old_blocks: api::old_blocks::cache(),
             tickets: tickets.clone(),
             holds: holds.clone(),
+            shares: shares.clone(),
             budgets: budgets.clone(),
             latest: latest.clone(),
             releases: releases.reader(),
@@ -144,6 +153,7 @@ pub(crate) fn deal(
             me,
             links: links.clone(),
             post: post.clone(),
+            shares,
             node_status,
             releases,
             witness,

@@ -13,6 +13,7 @@ const LAYERS: &[&str] = &[
     "mailbox",
     "snapshots",
     "frames",
+    "shares",
     "hooks",
     "execution",
     "sync",

@@ -8,6 +8,7 @@
 //! | `GET /v1/envelopes/{id}` | `wait`, `timeout_ms`, `expiry` | [`Fate`] |
 //! | `POST /v1/submissions` | `timeout_ms`, `hold` | [reports](group) on many envelopes |
 //! | `POST /v1/inquiries` | | the same, without sending them |
+//! | `POST /v1/shares` | | the members' [shares](share) |
 //! | `GET /v1/accounts/{id}` | `min_height`, `timeout_ms` | [`CertifiedAccount`](crate::CertifiedAccount) |
 //! | `GET /v1/endings/{id}` | `timeout_ms` | a [`CertifiedNotice`](crate::CertifiedNotice), or none yet |
 //! | `GET /v1/members/{id}/notices` | `from`, `timeout_ms` | a list of [`CertifiedNotice`](crate::CertifiedNotice) |
@@ -33,6 +34,7 @@
 //! | `GET /v1/evidence` | | a list of proofs that a validator equivocated |
 
 pub mod group;
+pub mod share;
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};

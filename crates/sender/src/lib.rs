@@ -25,19 +25,24 @@
 //! ```
 
 mod batch;
+mod batcher;
 mod history;
 mod journal;
 mod log;
 mod outbox;
 mod pipeline;
+mod queue;
+mod ration;
 mod sender;
 mod sent;
 mod series;
 
 pub use batch::{Batch, ENVELOPE_ENTRIES, ENVELOPE_WORK, Group, Part};
+pub use batcher::{Batcher, Shape};
 pub use history::{Archive, Last, Missing};
 pub use journal::{Book, Journal, OtherSubject, Results, Subject, has_begun, may_have_sent, peek};
 pub use outbox::{Keyed, Options, Outbox, OutboxError, Receipt};
+pub use queue::{Patience, TurnedBack};
 pub use sender::{Keys, Sender, Signers, Stop};
 pub use sent::{Fate, Sent};
 pub use series::SeriesId;

@@ -2,9 +2,12 @@
 //!
 //! Each group's note is its key, so the series says which keys have run.
 
+mod hall;
+
 use std::{
     collections::{BTreeMap, HashMap, HashSet, VecDeque},
     fs,
+    future::poll_fn,
     path::Path,
     sync::Arc,
     task::{Context, Poll, ready},
@@ -17,7 +20,7 @@ use futures::{
     future::{BoxFuture, Shared},
 };
 use serde::{Deserialize, Serialize};
-use tallyrun_client::{Client, check_signable};
+use tallyrun_client::{Client, check_signable, locks::Mutex};
 use tallyrun_protocol::{
     AccountId, CertifiedResult, Content, Digest, Entry, Outcome, Timestamp, Transaction, api::Code,
 };
@@ -26,9 +29,10 @@ use tokio::{
     time::sleep,
 };
 
+use self::hall::Hall;
 use crate::{
-    Batch, Book, ENVELOPE_ENTRIES, ENVELOPE_WORK, Group, Journal, Sender, Sent, SeriesId, Signers,
-    Stop, Subject,
+    Batch, Book, ENVELOPE_ENTRIES, ENVELOPE_WORK, Group, Journal, Patience, Sender, Sent, SeriesId,
+    Signers, Stop, Subject, TurnedBack,
     pipeline::{Pipeline, Source},
     sender::renewal,
     series,
@@ -45,11 +49,13 @@ pub struct Options {
     pub signers: Signers,
     /// For each answer of the network.
     pub timeout: Duration,
+    /// With one, a call can be turned back while later ones are sent.
+    pub patience: Patience,
 }
 
 impl Options {
     pub fn new(series: SeriesId, signers: Signers) -> Self {
-        Self { series, signers, timeout: Duration::from_secs(30) }
+        Self { series, signers, timeout: Duration::from_secs(30), patience: Patience::default() }
     }
 }
 
@@ -72,6 +78,10 @@ pub enum OutboxError {
     /// Nothing was sent, and the key is still free.
     #[error("{0}")]
     Invalid(String),
+    /// This call has signed nothing, for want of room within the [patience](Options::patience). That says nothing of
+    /// what another copy of the outbox has sent, so retry under the same key, and pay in no other way.
+    #[error("{0}; send it again under the same key")]
+    TurnedBack(TurnedBack),
     #[error("other entries than these were sent under this key")]
     KeyInUse,
     #[error(
@@ -86,13 +96,21 @@ pub enum OutboxError {
     Closed,
 }
 
+/// The position of each key's first entry, and a hash of all.
+type Keys = Arc<Mutex<HashMap<[u8; 16], (usize, [u8; 8])>>>;
+
 /// The [`Book`] of an outbox.
 #[derive(Default)]
 pub struct Keyed {
-    /// The position of each key's first entry, and a hash of all.
-    keys: HashMap<[u8; 16], (usize, [u8; 8])>,
+    keys: Keys,
     /// By position: the entries that may add to a result's `created` or `swept`.
     listed: BTreeMap<usize, Transaction>,
+}
+
+impl Keyed {
+    fn has_run(&self, job: &Job) -> bool {
+        self.keys.lock().contains_key(&job.id)
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -107,8 +125,9 @@ impl Book for Keyed {
     }
 
     fn ran(&mut self, batch: &Batch, mut position: usize) {
+        let mut keys = self.keys.lock();
         for part in batch.groups() {
-            self.keys.entry(hash_of_key(part.note)).or_insert((position, hash_of(part.entries)));
+            keys.entry(hash_of_key(part.note)).or_insert((position, hash_of(part.entries)));
             for Entry { transaction, .. } in part.entries {
                 let may_create = [Outcome::Settled, Outcome::Pending]
                     .map(|outcome| transaction.creates_an_id(outcome));
@@ -151,7 +170,7 @@ impl Outbox {
 
     /// Makes the folder if there is none. What the series has and the folder lacks is fetched from validators.
     pub async fn open(folder: &Path, client: Client, options: Options) -> Result<Self, Stop> {
-        let Options { series, signers, timeout } = options;
+        let Options { series, signers, timeout, patience } = options;
         let name = folder.display();
         fs::create_dir_all(folder).with_context(|| format!("cannot make the folder {name}"))?;
         let above = fs::File::open(folder.join("..")).and_then(|above| above.sync_all());
@@ -166,11 +185,12 @@ impl Outbox {
         }
         journal.join(series)?;
         make_whole(&sender, &mut journal).await?;
-        let (jobs, queue) = mpsc::unbounded_channel();
+        let (jobs, calls) = mpsc::unbounded_channel();
         let (closing, mut is_closing) = watch::channel(false);
         let (tell, trouble) = watch::channel(None);
+        let hall = Arc::new(Hall::new(client.clone(), patience, journal.book.keys.clone()));
         let mut desk = Desk {
-            queue,
+            hall: hall.clone(),
             returned: VecDeque::new(),
             taken: VecDeque::new(),
             flying: HashSet::new(),
@@ -183,6 +203,7 @@ impl Outbox {
         tokio::spawn(async move {
             let sender = Sender::new(client, &keys, timeout);
             tokio::select! {
+                () = hall.keep(calls, keys.first().cloned()) => {}
                 () = desk.work(&sender, &mut journal) => {}
                 Ok(()) = is_closing.changed() => {}
             }
@@ -195,7 +216,8 @@ impl Outbox {
     /// Sends the entries in one envelope, after those of earlier calls, unless they were sent under this key before.
     /// `signers` sign besides the outbox's own. The key is public, and has up to 255 bytes.
     ///
-    /// The call queues them, so dropping the future stops nothing. It has no timeout: while the network does not
+    /// The call queues them, so dropping the future stops nothing. They wait unsigned while the client's
+    /// [window](Client::window) is full. Once they are signed there is no timeout: while the network does not
     /// answer, the outbox keeps trying, and [`Self::trouble`] says why.
     pub fn send(
         &self,
@@ -314,6 +336,12 @@ struct Job {
     _place: Place,
 }
 
+impl AsRef<[Entry]> for Job {
+    fn as_ref(&self) -> &[Entry] {
+        &self.entries
+    }
+}
+
 /// Counts a job as waiting for as long as it exists.
 struct Place(Arc<watch::Sender<usize>>);
 
@@ -323,9 +351,9 @@ impl Drop for Place {
     }
 }
 
-/// The jobs that have no answer yet, oldest first: those `taken`, those `returned`, and the `queue`.
+/// The jobs that have no answer yet, oldest first: those `taken`, those `returned`, and those in the `hall`.
 struct Desk {
-    queue: mpsc::UnboundedReceiver<Job>,
+    hall: Arc<Hall>,
     returned: VecDeque<Job>,
     taken: VecDeque<Job>,
     /// The keys of those that are taken.
@@ -342,7 +370,9 @@ impl Desk {
         let mut is_whole = journal.sent.is_whole();
         loop {
             if self.returned.is_empty() {
-                let Some(job) = self.queue.recv().await else { return };
+                let Some(job) = poll_fn(|context| self.hall.poll_next(context)).await else {
+                    return;
+                };
                 self.returned.push_back(job);
             }
             let ended = async {
@@ -367,8 +397,7 @@ impl Desk {
                 stop => matches!(stop, Stop::Failed(_) | Stop::Refused(..)),
             };
             if needs_a_person {
-                let queued = std::iter::from_fn(|| self.queue.try_recv().ok());
-                for job in self.returned.drain(..).chain(queued) {
+                for job in self.returned.drain(..).chain(self.hall.take_all()) {
                     job.answer.send(Err(OutboxError::Interrupted(reason.clone()))).ok();
                 }
             }
@@ -379,7 +408,8 @@ impl Desk {
 
     /// For a job whose key has run.
     fn answer(&mut self, job: Job, journal: &Journal<Keyed>) {
-        let (position, hash) = journal.book.keys[&job.id];
+        let (position, hash) = journal.book.keys.lock()[&job.id];
+        self.hall.has_run(&job.id);
         let mut answer = || {
             if hash != hash_of(&job.entries) {
                 return Err(OutboxError::KeyInUse);
@@ -438,11 +468,11 @@ impl Source<Keyed> for Desk {
     ) -> Poll<anyhow::Result<Option<Group>>> {
         loop {
             let next = match self.returned.pop_front() {
-                None => ready!(self.queue.poll_recv(context)),
+                None => ready!(self.hall.poll_next(context)),
                 returned => returned,
             };
             let Some(mut job) = next else { return Poll::Ready(Ok(None)) };
-            if journal.book.keys.contains_key(&job.id) {
+            if journal.book.has_run(&job) {
                 self.answer(job, journal);
             } else if self.flying.insert(job.id) {
                 job.is_sent = true;
@@ -458,8 +488,7 @@ impl Source<Keyed> for Desk {
     }
 
     fn advanced(&mut self, journal: &Journal<Keyed>) {
-        while let Some(job) = self.taken.pop_front_if(|job| journal.book.keys.contains_key(&job.id))
-        {
+        while let Some(job) = self.taken.pop_front_if(|job| journal.book.has_run(job)) {
             self.flying.remove(&job.id);
             self.answer(job, journal);
             self.trouble.send_if_modified(|trouble| trouble.take().is_some());

@@ -9,7 +9,7 @@ use std::{
 };
 
 use futures::future::{OptionFuture, join_all};
-use tallyrun_client::{Client, Signer, Verdict, policy::UPLINK_BYTES};
+use tallyrun_client::{Client, Signer, Verdict, policy::UPLINK_BYTES, work_of};
 use tallyrun_protocol::{Digest, Outcome, Turn};
 use tokio::time::{Instant, Sleep, sleep};
 use tokio_util::task::AbortOnDropHandle;
@@ -118,12 +118,19 @@ impl Gatherer<'_> {
         &mut self,
         source: &mut impl Source<B>,
         journal: &Journal<B>,
+        room: u64,
         context: &mut Context,
     ) -> Poll<anyhow::Result<Option<Draft>>> {
         let mut left_over = None;
+        let mut work = if room == u64::MAX { 0 } else { work_of(&self.draft.entries) };
         while left_over.is_none() && !self.has_ended {
-            match source.poll_group(journal, context)? {
-                Poll::Ready(Some(group)) => left_over = self.draft.add(group),
+            let next =
+                if work < room { source.poll_group(journal, context)? } else { Poll::Pending };
+            match next {
+                Poll::Ready(Some(group)) => {
+                    work += work_of(&group.entries);
+                    left_over = self.draft.add(group);
+                }
                 Poll::Ready(None) => self.has_ended = true,
                 Poll::Pending if self.draft.is_empty() => return Poll::Pending,
                 Poll::Pending => {
@@ -138,12 +145,26 @@ impl Gatherer<'_> {
     }
 }
 
+/// Waits until there is some. Other senders may share the client, so one that `is_idle` always gets a little.
+async fn room_in_window(client: &Client, is_idle: bool) -> u64 {
+    loop {
+        match client.window(false) {
+            None => return u64::MAX,
+            Some(window) if is_idle => {
+                return window.room().max(window.size as u64 / TURNS_AT_ONCE as u64);
+            }
+            Some(window) if window.room() > 0 => return window.room(),
+            Some(_) => sleep(SHORTEST_PAUSE).await,
+        }
+    }
+}
+
 pub(crate) struct Pipeline<'a> {
     sender: &'a Sender<'a>,
     gatherer: Gatherer<'a>,
     /// Its home is the validator that is sent the envelopes.
     route: Client,
-    window: usize,
+    at_once: usize,
     flights: VecDeque<Flight>,
     /// Turns that came out of their order, and wait to be signed again.
     returned: VecDeque<Draft>,
@@ -166,7 +187,7 @@ impl<'a> Pipeline<'a> {
             sender,
             gatherer: Gatherer { heading, draft: Draft::new(heading), pause, has_ended: false },
             route: sender.client.clone(),
-            window: journal.series().map_or(sender.plain_at_once, |_| TURNS_AT_ONCE),
+            at_once: journal.series().map_or(sender.plain_at_once, |_| TURNS_AT_ONCE),
             flights: VecDeque::new(),
             returned: VecDeque::new(),
             last: journal.sent.tip.0,
@@ -187,10 +208,13 @@ impl<'a> Pipeline<'a> {
                 self.launch(draft, journal).await?;
                 continue;
             }
-            let Self { flights, gatherer, .. } = &mut self;
+            let Self { flights, gatherer, route, .. } = &mut self;
+            let is_idle = flights.is_empty();
             let verdict = OptionFuture::from(flights.front_mut().map(|flight| &mut flight.verdict));
             let draft = async {
-                poll_fn(|context| gatherer.poll_draft(source, journal, context)).await.transpose()
+                let room = room_in_window(route, is_idle).await;
+                let draft = poll_fn(|context| gatherer.poll_draft(source, journal, room, context));
+                draft.await.transpose()
             };
             tokio::select! {
                 biased;
@@ -207,7 +231,7 @@ impl<'a> Pipeline<'a> {
     /// The lead sends each byte to every other validator, and has other members to serve.
     fn has_room(&self) -> bool {
         let bytes = self.flights.iter().map(|flight| flight.bytes as u64).sum::<u64>();
-        self.flights.len() < self.window && bytes < UPLINK_BYTES / self.route.validators() as u64
+        self.flights.len() < self.at_once && bytes < UPLINK_BYTES / self.route.validators() as u64
     }
 
     async fn start<B: Book>(
@@ -215,7 +239,7 @@ impl<'a> Pipeline<'a> {
         mut draft: Draft,
         journal: &mut Journal<B>,
     ) -> Result<(), Stop> {
-        // The window's places are spread over a round trip, so that no entry waits long for one.
+        // The flights are spread over a round trip, so that no entry waits long for the next.
         let pause = (self.round_trip / TURNS_AT_ONCE as u32).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
         self.gatherer.pause.as_mut().reset(Instant::now() + pause);
         if self.flights.is_empty() {
@@ -260,6 +284,8 @@ impl<'a> Pipeline<'a> {
         let delivery = tokio::spawn(submit(self.route.clone(), envelope, self.sender.timeout));
         let verdict = AbortOnDropHandle::new(delivery);
         self.flights.push_back(Flight { draft, bytes, left: Instant::now(), verdict });
+        // It counts against the window once its delivery has begun.
+        tokio::task::yield_now().await;
         Ok(())
     }
 
@@ -276,7 +302,7 @@ impl<'a> Pipeline<'a> {
         };
         let stop = match &verdict {
             Verdict::Certified(result) if self.sender.record_turn(*result.clone(), journal)? => {
-                self.window = TURNS_AT_ONCE.min(self.window + 1);
+                self.at_once = TURNS_AT_ONCE.min(self.at_once + 1);
                 self.advanced = Instant::now();
                 return Ok(());
             }
@@ -322,7 +348,7 @@ impl<'a> Pipeline<'a> {
             return Err(Stop::NotKnown("every turn is out of turn, and the head stays".into()));
         }
         self.returned = drafts;
-        self.window = self.window.div_ceil(2);
+        self.at_once = self.at_once.div_ceil(2);
         self.route = self.route.elsewhere(1);
         Ok(())
     }

@@ -1,15 +1,29 @@
 //! The `Outbox` of `tallyrun-sender`, in a program of its own that the network cannot tell from a gateway.
 
-use std::{fs, ops::Range, sync::Arc};
+use std::{fs, ops::Range, sync::Arc, time::Duration};
 
-use futures::future::join_all;
+use futures::{FutureExt, future::join_all};
+use rustix::process::{Signal, kill_process};
 use tallyrun_client::{Client, Config, Verifier};
 use tallyrun_protocol::{AccountId, AssetId, Entry, Outcome, PartyId, Transaction, development};
-use tallyrun_sender::{Options, Outbox, OutboxError, Receipt, SeriesId, Stop};
+use tallyrun_sender::{
+    Options, Outbox, OutboxError, Patience, Receipt, SeriesId, Stop, TurnedBack,
+};
+use tokio::time::timeout;
 
 use crate::shell::{OPENING_CASH, Shell};
 
 async fn open(shell: &Shell, folder: &str, series: &str, home: usize) -> Result<Outbox, Stop> {
+    open_with(shell, folder, series, home, Patience::default()).await
+}
+
+async fn open_with(
+    shell: &Shell,
+    folder: &str,
+    series: &str,
+    home: usize,
+    patience: Patience,
+) -> Result<Outbox, Stop> {
     let genesis = serde_json::from_str(&shell.read("net/genesis.json")).unwrap();
     let validators = shell.validators();
     let urls = validators.iter().map(|validator| validator["api"].as_str().unwrap());
@@ -17,7 +31,7 @@ async fn open(shell: &Shell, folder: &str, series: &str, home: usize) -> Result<
         Client::new(Verifier::new(&genesis).unwrap(), Config { home, ..Config::new(urls) });
     let series = SeriesId { party: PartyId(0), name: series.parse().unwrap() };
     let options = Options::new(series, vec![Arc::new(development::party_key(PartyId(0)))]);
-    Outbox::open(&shell.path(folder), client.unwrap(), options).await
+    Outbox::open(&shell.path(folder), client.unwrap(), Options { patience, ..options }).await
 }
 
 fn transfer(from: u64, to: u64, quantity: u64) -> Vec<Entry> {
@@ -122,4 +136,45 @@ async fn under_protocol_2_it_says_what_it_needs() {
     let _devnet = shell.devnet("--validators 1 --protocol 2");
     let refusal = open(&shell, "outbox", "fees", 0).await.err().unwrap();
     assert!(refusal.to_string().contains("needs protocol 3"), "{refusal}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_call_is_turned_back_only_if_nothing_has_left_under_its_key() {
+    let shell = Shell::new();
+    let _devnet = shell.devnet("--validators 1");
+    let patience = Patience { longest: Some(Duration::from_millis(500)), in_overload: None };
+    let outbox = open_with(&shell, "outbox", "fees", 0, patience).await.unwrap();
+    let send = |key: &str| outbox.send(key, transfer(100, 101, 1), Vec::new());
+    while send("paid").await.is_err() {}
+
+    let validator = shell.pids()[0];
+    kill_process(validator, Signal::STOP).unwrap();
+    // Each is signed, until the outbox has all the turns on their way that it allows itself.
+    let mut calls = Vec::new();
+    let turned_back = loop {
+        let key = calls.len().to_string();
+        let mut call = Box::pin(send(&key));
+        match timeout(Duration::from_millis(100), &mut call).await {
+            Ok(answer) => panic!("{answer:?}"),
+            Err(_) => calls.push(call),
+        }
+        let answer = |(nth, call): (usize, &mut _)| Some((nth, FutureExt::now_or_never(call)?));
+        if let Some((nth, answer)) = calls.iter_mut().enumerate().find_map(answer) {
+            assert_eq!(answer.unwrap_err(), OutboxError::TurnedBack(TurnedBack::Waited));
+            break nth;
+        }
+    };
+    let repeats = [send("paid"), send("0")];
+    assert!(matches!(send("last").await, Err(OutboxError::TurnedBack(_))));
+
+    kill_process(validator, Signal::CONT).unwrap();
+    assert!(join_all(repeats).await.iter().all(|repeat| repeat.as_ref().unwrap().is_repeat));
+    assert!(join_all(calls.drain(..turned_back)).await.iter().all(Result::is_ok));
+    assert_eq!(shell.balance(100, 0), OPENING_CASH - 1 - turned_back as u64);
+    let again = loop {
+        if let Ok(receipt) = send(&turned_back.to_string()).await {
+            break receipt;
+        }
+    };
+    assert!(!again.is_repeat && again.outcomes == [Outcome::Settled]);
 }

@@ -4,13 +4,10 @@
 //! comes first, and then the nearest, unless the client is [wary](Wariness). It keeps to one lead, since each further
 //! one may be a liar.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    mem,
-};
+use std::{collections::VecDeque, mem};
 
 use tallyrun_protocol::{
-    Digest, Height, Timestamp,
+    Height,
     api::{Code, Problem},
     timing::{REACH_MS, RETRY_PAUSE_MS},
 };
@@ -20,7 +17,6 @@ use super::{
     burden::{self, Burden},
     gathering::Gathering,
     pace::{Ordered, Pace},
-    period::{Overload, Period},
     rounds::{Grounds, Rounds},
     standing::{Fault, Standing},
     wariness::Wariness,
@@ -30,8 +26,6 @@ use super::{
 
 /// A liar could otherwise name any time, and an honest validator rarely knows further ahead.
 const LONGEST_REST_MS: u64 = 30_000;
-/// Of so many envelopes without a result the place in line is remembered, which takes a few megabytes.
-const MOST_PLACES: usize = 65_536;
 /// So many of the nearest are pinged ahead of a roll call, so that one of them is alive and can lead at once.
 const CALLED_EARLY: usize = 8;
 
@@ -61,9 +55,6 @@ pub struct Directory {
     line: VecDeque<u64>,
     /// When one last looked for a lead that had nobody ahead of it.
     first_looked: u64,
-    /// For each envelope without a result, the place of its first delivery and when it expires.
-    places: BTreeMap<(Timestamp, Digest), (Place, u64)>,
-    pub(super) overload: Overload,
 }
 
 #[derive(Default)]
@@ -101,13 +92,6 @@ impl Record {
     }
 }
 
-/// In the line of those that wait for a lead.
-#[derive(Clone, Copy)]
-pub(super) struct Place {
-    pub number: u64,
-    pub period: Option<Period>,
-}
-
 impl Directory {
     /// `guesses_ms` stand for the round trips until those are measured.
     pub fn new(home: usize, guesses_ms: impl IntoIterator<Item = u64>) -> Self {
@@ -126,8 +110,6 @@ impl Directory {
             deliveries: 0,
             line: VecDeque::new(),
             first_looked: 0,
-            places: BTreeMap::new(),
-            overload: Overload::default(),
         };
         directory.sort();
         directory
@@ -448,30 +430,6 @@ impl Directory {
     pub(super) fn next_number(&mut self) -> u64 {
         self.deliveries += 1;
         self.deliveries
-    }
-
-    /// The place of the envelope's first delivery, which is this one unless there was an earlier.
-    pub(super) fn keep_place(
-        &mut self,
-        envelope: (Timestamp, Digest),
-        place: Place,
-        expires: u64,
-        now: u64,
-    ) -> Place {
-        while self.places.len() >= MOST_PLACES
-            || self.places.first_key_value().is_some_and(|(_, &(_, expires))| expires < now)
-        {
-            self.places.pop_first();
-        }
-        self.places.entry(envelope).or_insert((place, expires)).0
-    }
-
-    pub(super) fn change_place(&mut self, envelope: (Timestamp, Digest), place: Place) {
-        self.places.entry(envelope).and_modify(|(kept, _)| *kept = place);
-    }
-
-    pub(super) fn forget_place(&mut self, envelope: (Timestamp, Digest)) {
-        self.places.remove(&envelope);
     }
 
     /// How many older deliveries wait for a lead.

@@ -16,7 +16,8 @@ use tallyrun_node::{
     snapshot_message::{self as snapshots, PieceId},
 };
 use tallyrun_protocol::{
-    BatchBody, Block, Checkpoint, CheckpointProof, Height, Qc, Urgency, ValidatorId, codec,
+    BatchBody, Block, Checkpoint, CheckpointProof, Height, PartyId, Qc, Urgency, ValidatorId,
+    api::share::Share, codec, development,
 };
 
 use self::bending::Bending;
@@ -63,6 +64,11 @@ impl Bender {
             (Some(PeerMessage::Consensus(_, question)), None) => rogue.tell_honest(question),
             _ => {}
         }
+        if let Some(links) = self.links.get()
+            && let Some(share) = bending.bend(&share(rogue))
+        {
+            links.broadcast(share.frame(), Urgency::Lazy);
+        }
     }
 
     /// Only real links carry the short forms, so these lies come on top of the others.
@@ -86,6 +92,14 @@ impl Bender {
         links.broadcast(bending.bend(&short)?.frame(), Urgency::Prompt);
         Some(())
     }
+}
+
+/// A true one, of a member that signs everything.
+fn share(rogue: &Rogue) -> PeerMessage {
+    let (party, time, part) = (PartyId(rogue.me.0.into()), tallyrun_client::now(), Share::WHOLE);
+    let claim = Share::claim(rogue.committee.network(), party, time, part);
+    let signature = development::party_key(party).sign(&claim);
+    PeerMessage::Share(Share { party, time, part, signature })
 }
 
 impl Lie for Bender {

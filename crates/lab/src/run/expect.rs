@@ -38,6 +38,8 @@ pub(crate) enum Metric {
     WorstSecondP99Ms,
     /// How many seconds' worth of the worst member's transactions took over 2 s.
     SlowSeconds,
+    /// Of all members together, among what was certified.
+    CertifiedP99Ms,
     Throughput,
     /// Results a second by when they came, whenever their transactions were sent.
     Goodput,

@@ -74,10 +74,7 @@ impl Metric {
     ) -> Option<f64> {
         let all = window.all();
         let members = || window.members().map(|(_, tally)| tally);
-        let per_second = |counts: &[u64]| {
-            let sum: u64 = window.seconds.clone().filter_map(|at| counts.get(at)).sum();
-            (all.offered > 0).then(|| sum as f64 / window.seconds.len() as f64)
-        };
+        let per_second = |counts| (all.offered > 0).then(|| window.per_second(counts));
         let most = |each: &[f64]| worst(window.seconds.clone().map(|at| each.get(at).copied()));
         match self {
             Self::WorstMemberP99Ms => window.worst_member_p99(),
@@ -90,6 +87,7 @@ impl Metric {
                 worst(window.by_second().iter().map(|second| second.wait_ms(990)))
             }
             Self::SlowSeconds => window.slow_seconds(),
+            Self::CertifiedP99Ms => all.certified_wait_ms(990),
             Self::Throughput => {
                 (all.offered > 0).then(|| all.certified() as f64 / window.seconds.len() as f64)
             }

@@ -71,7 +71,7 @@ pub(crate) fn play(
 ) -> Result<Findings> {
     let cores = thread::available_parallelism()?.get();
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
-    let threads = if fleet.sites.is_empty() { cores } else { cores / 4 };
+    let threads = if fleet.sites.is_empty() { cores } else { cores / 2 };
     let runtime = runtime.worker_threads(threads.clamp(2, 8)).enable_all().build()?;
     let urls = Vec::from_iter(addresses.iter().map(Address::api_url));
     let findings = runtime.block_on(async {

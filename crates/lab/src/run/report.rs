@@ -14,6 +14,7 @@ use super::{
     faults::{Return, Rivalry},
     findings::Findings,
     memory,
+    phases::{self, PhaseFigures},
     plan::{Episode, Plan},
     tally::FIRST_SECONDS,
     traffic,
@@ -89,6 +90,7 @@ pub(crate) struct Report {
     pub expectations: Vec<Judgement>,
     /// The faults and the phases.
     pub marks: Vec<Mark>,
+    pub phases: Vec<PhaseFigures>,
     pub timeline: Timeline,
 }
 
@@ -260,6 +262,7 @@ impl Report {
             marks: Vec::from_iter(
                 faults.chain(phases).map(|(name, seconds)| Mark { name: name.clone(), seconds }),
             ),
+            phases: phases::figures(plan, findings),
             timeline: Timeline {
                 offered: by_second.iter().map(|second| second.offered).collect(),
                 certified: findings.delivered.clone(),
@@ -322,6 +325,7 @@ impl fmt::Display for Report {
             self.longest_commit_gap_ms,
             self.max_execution_lag
         )?;
+        self.phases.iter().try_for_each(|phase| writeln!(f, "{phase}"))?;
         writeln!(f, "mean ms: {}; a sync {:.1}", slices(&self.stages_ms), self.sync_ms)?;
         writeln!(f, "cores of a validator: {}", slices(&self.cores_by_use))?;
         writeln!(f, "holds: {}", slices(&self.holds))?;

@@ -49,6 +49,11 @@ impl Tally {
         (self.offered > 0).then(|| self.waits.quantile_ms(per_mille, self.offered))
     }
 
+    /// The same among those that were certified, if any were.
+    pub(crate) fn certified_wait_ms(&self, per_mille: u64) -> Option<f64> {
+        (self.certified() > 0).then(|| self.waits.quantile_ms(per_mille, self.certified()))
+    }
+
     /// Absent if nothing was offered.
     pub(crate) fn share(&self, part: u64) -> Option<f64> {
         (self.offered > 0).then(|| part as f64 / self.offered as f64)

@@ -41,6 +41,12 @@ impl Window<'_> {
         worst(seconds.windows(seconds.len().clamp(1, 10)).map(|ten| Tally::sum(ten).wait_ms(990)))
     }
 
+    /// The mean of counts by second.
+    pub(crate) fn per_second(&self, counts: &[u64]) -> f64 {
+        let sum: u64 = self.seconds.clone().filter_map(|at| counts.get(at)).sum();
+        sum as f64 / self.seconds.len() as f64
+    }
+
     pub(crate) fn lag(&self) -> Lag {
         self.findings.progress.lags[self.seconds.clone()]
             .iter()

@@ -6,6 +6,7 @@ use strum::EnumDiscriminants;
 use tallyrun_consensus::{Message, MessageKind};
 use tallyrun_protocol::{
     Batch, Epoch, Release,
+    api::share::Share,
     codec::{self, DecodeError},
 };
 
@@ -39,6 +40,8 @@ pub enum PeerMessage {
     /// In place of [`Message::Batch`].
     Columns(Epoch, Box<Columns>),
     SignOfLife(SignOfLife),
+    /// One that a member has posted to the sender.
+    Share(Share),
     /// In place of a batch, in the made-up protocol version. A new kind goes above this one.
     #[cfg(feature = "next-protocol")]
     CompactBatch(Epoch, Box<crate::frames::compact_batch::CompactBatch>),
@@ -84,7 +87,7 @@ impl PeerMessage {
             | Self::BackfillReply(_)
             | Self::Release(_)
             | Self::Packed(_) => Dialect::Release0_4,
-            Self::Columns(..) | Self::SignOfLife(_) => Dialect::Release0_5,
+            Self::Columns(..) | Self::SignOfLife(_) | Self::Share(_) => Dialect::Release0_5,
             #[cfg(feature = "next-protocol")]
             Self::CompactBatch(..) => Dialect::Release0_5,
         }
@@ -110,7 +113,11 @@ impl PeerMessage {
             #[cfg(feature = "next-protocol")]
             Ok((Kind::CompactBatch, _)) => true,
             Ok((
-                Kind::SnapshotRequest | Kind::BackfillRequest | Kind::SignOfLife | Kind::Release,
+                Kind::SnapshotRequest
+                | Kind::BackfillRequest
+                | Kind::SignOfLife
+                | Kind::Release
+                | Kind::Share,
                 _,
             ))
             | Err(_) => false,

@@ -13,8 +13,9 @@ use tallyrun_node::{
 use tallyrun_protocol::{
     AccountId, Aggregate, AssetId, Batch, BatchBody, Block, BlockBody, Checkpoint, CheckpointProof,
     Committee, Digest, Entry, Envelope, Epoch, EpochChange, EpochRecord, Genesis, Height, Identify,
-    PartyId, Qc, Release, Schedule, Signature, StateCertificate, Statement, Tip, Transaction,
-    ValidatorId, View, bls, codec, development, leader_election, validity::genesis_block,
+    PartyId, Qc, Release, Schedule, Signature, StateCertificate, Statement, Timestamp, Tip,
+    Transaction, ValidatorId, View, api::share::Share, bls, codec, development, leader_election,
+    validity::genesis_block,
 };
 use tallyrun_state::Seal;
 
@@ -350,6 +351,8 @@ impl Maker<'_> {
             parts: self.bytes(),
             then: backfill::Then::EndOfPage,
         };
+        let (party, time) = (PartyId(0), Timestamp(u64::MAX));
+        let share = Share { party, time, part: 0, signature: Signature([0; 64]) };
         let software = "0".repeat(self.frame_bytes);
         vec![
             lie("a probe", Message::Probe { nonce: 0 }),
@@ -372,6 +375,7 @@ impl Maker<'_> {
                 PeerMessage::SignOfLife(tallyrun_node::SignOfLife::Wanted { nonce: Digest::ZERO }),
             ),
             other("a page of history as long as a frame", PeerMessage::BackfillReply(parts)),
+            other("a member's share that is not signed", PeerMessage::Share(share)),
             other(
                 "a release whose name is as long as a frame",
                 PeerMessage::Release(Release { software, newest_protocol: 1 }),

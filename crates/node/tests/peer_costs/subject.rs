@@ -37,7 +37,7 @@ pub(crate) struct Limit {
     pub is_query: bool,
 }
 
-pub(crate) const KINDS: usize = 29;
+pub(crate) const KINDS: usize = 30;
 
 /// A new kind must be given a limit here, and then a worst case in `cases.rs`.
 pub(crate) fn limit(message: &PeerMessage) -> Limit {
@@ -74,6 +74,7 @@ pub(crate) fn limit(message: &PeerMessage) -> Limit {
         PeerMessage::BackfillReply(_) => (21, 0, false),
         PeerMessage::Release(_) => (22, 0, false),
         PeerMessage::SignOfLife(_) => (28, 0, false),
+        PeerMessage::Share(_) => (29, 0, false),
         // Each is decoded as a batch is, and becomes one.
         PeerMessage::Packed(_) | PeerMessage::Columns(..) => (5, 0, false),
         #[cfg(feature = "next-protocol")]

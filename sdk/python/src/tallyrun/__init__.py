@@ -32,6 +32,7 @@ from .errors import (
     RefusedError,
     SignerError,
     TallyrunError,
+    TurnedBackError,
     UnknownEpochError,
 )
 from .events import (
@@ -277,6 +278,7 @@ __all__ = [
     "Transaction",
     "Transfer",
     "Turn",
+    "TurnedBackError",
     "Unfreeze",
     "Unknown",
     "UnknownEpochError",

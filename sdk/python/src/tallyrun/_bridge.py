@@ -25,6 +25,7 @@ from .errors import (
     RefusedError,
     SignerError,
     TallyrunError,
+    TurnedBackError,
 )
 from .keys import Signer, checked_signature
 
@@ -120,6 +121,30 @@ class Bridge:
         self._request_slowly("close_outbox", id=id_)
         del self._lent[id_]
 
+    def open_batcher(self, patience: dict[str, int]) -> int:
+        id_ = next(self._ids)
+        self._request("open_batcher", id=id_, client=_CLIENT, patience=patience)
+        return id_
+
+    def gather(self, batcher: int, number: int, entry: bytes) -> None:
+        self._request("gather", batcher=batcher, number=number, entry=entry.hex())
+
+    def take_gathered(self, batcher: int, most_entries: int, signers: int) -> Any:
+        shape = {"most_entries": most_entries, "signers": signers}
+        return self._request("take_gathered", batcher=batcher, **shape)
+
+    async def exchange_shares(self, batcher: int, key: Signer) -> None:
+        listener = next(self._ids)
+        self._lent[listener] = {listener: key}
+        try:
+            signer = {"listener": listener, "key": key.public.hex()}
+            await self.run("exchange_shares", None, batcher=batcher, signer=signer)
+        finally:
+            del self._lent[listener]
+
+    def release(self, id_: int) -> None:
+        self._request("release", id=id_)
+
     def _request(self, name: str, **fields: object) -> Any:
         return unwrap(self._native.call(json.dumps({name: fields})))
 
@@ -186,6 +211,14 @@ def milliseconds(seconds: float | None) -> int:
     return _FOR_EVER_MS if seconds is None else int(min(max(seconds * 1e3, 0), _FOR_EVER_MS))
 
 
+def patience_of(longest: float | None, in_overload: float | None) -> dict[str, int]:
+    both = {"longest_ms": longest, "in_overload_ms": in_overload}
+    given = {name: seconds for name, seconds in both.items() if seconds is not None}
+    if not all(seconds >= 0 for seconds in given.values()):
+        raise MalformedError("a patience is a number of seconds, from 0 up")
+    return {name: milliseconds(seconds) for name, seconds in given.items()}
+
+
 def unwrap(result: bytes) -> Any:
     """The value of a Rust ``Result``, or else its error as an exception."""
     if result == _NOTHING:
@@ -202,6 +235,8 @@ def unwrap(result: bytes) -> Any:
             raise SignerError(message)
         case {"kind": "deadline", "message": message}:
             raise DeadlineError(message)
+        case {"kind": "turned_back", "message": message}:
+            raise TurnedBackError(message)
         case {"kind": "refused", "detail": problem}:
             raise RefusedError(Problem(**problem))
         case {"kind": "deceived", "detail": epoch}:

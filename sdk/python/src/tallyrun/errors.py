@@ -86,5 +86,12 @@ class RefusedError(TallyrunError):
         self.problem = problem
 
 
+class TurnedBackError(TallyrunError):
+    """The network has had no room within the caller's patience, and this call has signed nothing.
+
+    With an outbox, retry under the same key: another copy of the outbox may have sent that.
+    """
+
+
 class DeadlineError(TallyrunError, TimeoutError):
     """No validator gave a verified answer in time."""

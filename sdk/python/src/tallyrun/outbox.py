@@ -6,6 +6,7 @@ from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from typing import Self
 
+from ._bridge import patience_of
 from ._codec import encode
 from .client import DEFAULT_TIMEOUT, Client
 from .envelope import Entry
@@ -38,6 +39,10 @@ class Outbox:
     It gathers the calls into turns of the party's ``series``, which needs protocol 3, and records
     those in ``folder``. What the folder lacks is fetched from validators when it is entered.
     ``keys`` sign every turn, and ``timeout`` is for each answer of the network.
+
+    Calls wait unsigned while the network has no room. One raises ``TurnedBackError`` after
+    ``patience`` seconds of that, or at once if an overload lasts and it could not be signed within
+    ``overload_patience``. Later calls are still sent. By default none is turned back.
     """
 
     def __init__(
@@ -49,11 +54,17 @@ class Outbox:
         keys: Sequence[Signer],
         *,
         timeout: float = DEFAULT_TIMEOUT,
+        patience: float | None = None,
+        overload_patience: float | None = None,
     ) -> None:
         self._bridge = client._bridge
         self._keys = keys
         self._timeout = timeout
-        self._opening = {"folder": os.fspath(folder), "series": {"party": party, "name": series}}
+        self._opening = {
+            "folder": os.fspath(folder),
+            "series": {"party": party, "name": series},
+            "patience": patience_of(patience, overload_patience),
+        }
         self._id = 0
         self._waiting: dict[asyncio.Task[Receipt], None] = {}
 

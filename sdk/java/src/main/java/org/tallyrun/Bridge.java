@@ -83,6 +83,7 @@ final class Bridge {
       case "disk" -> new UncheckedIOException(new IOException(message));
       case "signer" -> new SignerException(message, null);
       case "refused" -> new RefusedException(message);
+      case "turned_back" -> new TurnedBackException(message);
       case "deadline" -> new DeadlineException(message);
       case "deceived" -> new DeceivedException(message);
       case "later_protocol" -> new LaterProtocolException(message);

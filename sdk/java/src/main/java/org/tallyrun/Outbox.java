@@ -12,6 +12,7 @@ import java.net.URLEncoder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -69,7 +70,36 @@ public final class Outbox implements AutoCloseable {
 
   private volatile boolean closed;
 
-  private Outbox(Path folder, Client client, FileChannel lock, JsonNode series, Signer... signers)
+  /**
+   * How long a call may wait unsigned while the network has no room, before it fails with a {@link
+   * TurnedBackException}. Later calls are still sent. Null is for ever.
+   *
+   * @param inOverload in an overload that lasts, what could not be signed within this is turned
+   *     back at once, and chosen so that both sides of a trade choose alike
+   */
+  public record Patience(Duration longest, Duration inOverload) {
+    public static final Patience UNLIMITED = new Patience(null, null);
+
+    public Patience {
+      if (longest != null && longest.isNegative() || inOverload != null && inOverload.isNegative()) {
+        throw new IllegalArgumentException("a patience cannot be negative");
+      }
+    }
+
+    private JsonNode write() {
+      return Json.object()
+          .put("longest_ms", longest == null ? null : (Long) longest.toMillis())
+          .put("in_overload_ms", inOverload == null ? null : (Long) inOverload.toMillis());
+    }
+  }
+
+  private Outbox(
+      Path folder,
+      Client client,
+      FileChannel lock,
+      JsonNode series,
+      Patience patience,
+      Signer... signers)
       throws IOException {
     this.hasSeries = series != null;
     this.folder = folder;
@@ -84,6 +114,7 @@ public final class Outbox implements AutoCloseable {
     }
     ObjectNode opening = Json.object("id", id, "folder", folder.toString(), "memory", memory);
     opening.set("series", series);
+    opening.set("patience", patience.write());
     opening.putArray("signers").addAll(lend(keep(signers)));
     JsonNode operation = Json.object("open_outbox", opening);
     try {
@@ -105,7 +136,14 @@ public final class Outbox implements AutoCloseable {
   public static Outbox open(
       Path path, Client client, PartyId party, String series, Signer... signers)
       throws IOException {
-    return open(path, client, Json.object("party", party, "name", series), signers);
+    return open(path, client, party, series, Patience.UNLIMITED, signers);
+  }
+
+  /** The same for a caller that would rather hear of an overload than wait it out. */
+  public static Outbox open(
+      Path path, Client client, PartyId party, String series, Patience patience, Signer... signers)
+      throws IOException {
+    return open(path, client, Json.object("party", party, "name", series), patience, signers);
   }
 
   /**
@@ -115,10 +153,11 @@ public final class Outbox implements AutoCloseable {
    * @throws IOException also if another outbox has it open, in this process or in another
    */
   public static Outbox open(Path path, Client client) throws IOException {
-    return open(path, client, (JsonNode) null);
+    return open(path, client, (JsonNode) null, Patience.UNLIMITED);
   }
 
-  private static Outbox open(Path path, Client client, JsonNode series, Signer... signers)
+  private static Outbox open(
+      Path path, Client client, JsonNode series, Patience patience, Signer... signers)
       throws IOException {
     if (!Files.isDirectory(path)) {
       Files.createDirectory(path);
@@ -134,7 +173,7 @@ public final class Outbox implements AutoCloseable {
       if (lock.tryLock() == null) {
         throw new IOException("another process is using " + folder);
       }
-      return new Outbox(folder, client, lock, series, signers);
+      return new Outbox(folder, client, lock, series, patience, signers);
     } catch (IOException | RuntimeException failure) {
       if (lock != null) {
         lock.close();

@@ -1,0 +1,188 @@
+//! Members that trade with each other through a network of one queue, in simulated time.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use tallyrun_client::policy::{Arrival, Attempt, Flow, Role};
+use tallyrun_protocol::{
+    AccountId, AssetId, Cancellation, Instruction, Side, Timestamp, Transaction, api::share::Share,
+};
+
+use super::*;
+
+const MEMBERS: u64 = 10;
+const STEP_MS: u64 = 20;
+/// Instructions in a step.
+const CAPACITY: u64 = 40;
+/// Validators refuse while their queue is longer.
+const FULL_MS: u64 = 600;
+const HURRIED: Patience =
+    Patience { longest: Some(Duration::from_secs(30)), in_overload: Some(Duration::from_secs(1)) };
+
+struct Offer {
+    entries: [Entry; 1],
+    trade: u64,
+    at: u64,
+}
+
+impl AsRef<[Entry]> for Offer {
+    fn as_ref(&self) -> &[Entry] {
+        &self.entries
+    }
+}
+
+fn offer(member: u64, counterparty: u64, trade: u64, at: u64) -> Offer {
+    let side = Instruction {
+        member: PartyId(member),
+        side: Side::Deliver,
+        account: AccountId(member),
+        counterparty: PartyId(counterparty),
+        asset: AssetId(1),
+        quantity: 1,
+        cash: 1,
+        trade: trade.to_string().parse().unwrap(),
+        valid_until: Timestamp(0),
+        hold: false,
+    };
+    Offer { entries: [Entry::new(Transaction::Instruct(side.into()))], trade, at }
+}
+
+#[derive(Default)]
+struct Run {
+    /// By trade: when it was offered, and when each side had its result.
+    results: BTreeMap<u64, (u64, Vec<u64>)>,
+    turned_back: Vec<u64>,
+    most_on_its_way: usize,
+}
+
+impl Run {
+    /// Of the capacity.
+    fn settled(&self, span: Range<u64>) -> f64 {
+        let settled =
+            |(_, sides): &&(u64, Vec<u64>)| sides.get(1).is_some_and(|at| span.contains(at));
+        let sides = 2 * self.results.values().filter(settled).count() as u64;
+        sides as f64 / ((span.end - span.start) / STEP_MS * CAPACITY) as f64
+    }
+
+    fn longest_wait_ms(&self, span: Range<u64>) -> u64 {
+        let offered = self.results.values().filter(|(at, _)| span.contains(at));
+        offered.filter_map(|(at, sides)| Some(sides.last()? - at)).max().unwrap()
+    }
+}
+
+/// `load` is in percent of the capacity, by time, and `delay_ms` is what a result takes without a queue.
+fn run(patience: Patience, delay_ms: u64, end: u64, load: impl Fn(u64) -> u64) -> Run {
+    let mut members = Vec::from_iter((0..MEMBERS).map(|_| (Line::new(patience), Flow::default())));
+    let mut network = VecDeque::<(u64, usize, u64, Offer)>::new();
+    let (mut run, mut trades, mut free_at, mut total) = (Run::default(), 0.., 0, 0);
+    let work = work_of(offer(0, 1, 0, 0).as_ref());
+    for now in (0..end).step_by(STEP_MS as usize) {
+        for trade in trades.by_ref().take((CAPACITY * load(now) / 200) as usize) {
+            let one = trade % MEMBERS;
+            let other = (one + 1 + trade / MEMBERS % (MEMBERS - 1)) % MEMBERS;
+            members[one as usize].0.add(offer(one, other, trade, now), true, now);
+            members[other as usize].0.add(offer(other, one, trade, now), true, now);
+        }
+        while let Some((_, member, signed, offer)) = network.pop_front_if(|it| it.0 <= now) {
+            total += work;
+            let chain = (now, total);
+            let arrival =
+                Arrival { work, gross_work: work, took_ms: now - signed, age_ms: 0, chain };
+            members[member].1.certified(arrival, now);
+            members[member].1.ended(work, now);
+            run.results.entry(offer.trade).or_insert((offer.at, Vec::new())).1.push(now);
+        }
+        let part =
+            |(line, _): &(Line<Offer>, _)| line.ration.as_ref().map_or(Share::WHOLE, Ration::part);
+        let parts = (0..).map(PartyId).zip(members.iter().map(part));
+        let parts = Parts::from_iter(parts.filter(|&(_, part)| part < Share::WHOLE));
+        for (member, (line, flow)) in members.iter_mut().enumerate() {
+            if now % 100 == 0 {
+                line.review(flow.window(line.is_rationed(), now), now);
+                line.ration.iter_mut().for_each(|ration| ration.others = parts.clone());
+            }
+            run.turned_back.extend(line.turned_back.drain(..).map(|_| now));
+            while flow.window(false, now).is_none_or(|window| window.room() > 0)
+                && let Some(Waiting { item, .. }) = line.pop()
+            {
+                free_at = free_at.max(now * CAPACITY) + STEP_MS;
+                if free_at / CAPACITY > now + FULL_MS {
+                    let validator = (free_at / STEP_MS % 3) as usize;
+                    let attempt = Attempt { validator, role: Role::Lead, began: now, taken: false };
+                    flow.refused(attempt, 1, now);
+                }
+                flow.sent(work, now);
+                network.push_back((free_at / CAPACITY + delay_ms, member, now, item));
+            }
+        }
+        run.most_on_its_way = run.most_on_its_way.max(network.len());
+    }
+    run
+}
+
+#[test]
+fn in_a_lasting_overload_both_sides_of_a_trade_are_signed_or_neither_and_soon() {
+    let load = |now| if (10_000..50_000).contains(&now) { 500 } else { 80 };
+    let run = run(HURRIED, 1_000, 70_000, load);
+    assert!(run.settled(25_000..50_000) > 0.9, "{}", run.settled(25_000..50_000));
+    assert!(run.longest_wait_ms(25_000..50_000) < 3_000);
+    assert!((10_000..60_000).contains(&run.turned_back[0]));
+    assert!(*run.turned_back.last().unwrap() < 60_000);
+}
+
+#[test]
+fn results_that_are_slow_without_a_queue_do_not_starve_the_window() {
+    let run = run(HURRIED, 3_000, 90_000, |now| if now < 10_000 { 80 } else { 300 });
+    assert!(run.settled(40_000..90_000) > 0.8, "{}", run.settled(40_000..90_000));
+}
+
+#[test]
+fn a_burst_is_waited_out() {
+    let run =
+        run(HURRIED, 1_000, 40_000, |now| if (10_000..12_000).contains(&now) { 500 } else { 50 });
+    assert!(run.turned_back.is_empty());
+    assert!(run.longest_wait_ms(35_000..38_000) < 1_100);
+}
+
+#[test]
+fn without_a_patience_all_waits_unsigned_and_nothing_is_turned_back() {
+    let run = run(Patience::default(), 1_000, 60_000, |now| if now < 25_000 { 200 } else { 0 });
+    let offered = 25_000 / STEP_MS * CAPACITY;
+    assert!(run.turned_back.is_empty());
+    assert_eq!(run.results.values().filter(|(_, sides)| sides.len() == 2).count() as u64, offered);
+    assert!((run.most_on_its_way as u64) < 5_000 / STEP_MS * CAPACITY, "{}", run.most_on_its_way);
+}
+
+#[test]
+fn an_entry_waits_as_long_as_its_caller_allows_and_the_rest_keep_their_order() {
+    let mut line = Line::new(Patience { longest: Some(Duration::from_secs(2)), in_overload: None });
+    for (trade, may_turn_back, at) in [(0, false, 0), (1, true, 0), (2, false, 0), (3, true, 500)] {
+        line.add(offer(0, 1, trade, at), may_turn_back, at);
+    }
+    line.review(None, 2_000);
+    assert!(line.turned_back.is_empty());
+    line.review(None, 2_100);
+    assert!(matches!(line.turned_back[..], [(Offer { trade: 1, .. }, TurnedBack::Waited)]));
+    assert!(std::iter::from_fn(|| line.pop()).map(|it| it.item.trade).eq([0, 2, 3]));
+    assert_eq!(line.work, 0);
+}
+
+#[test]
+fn a_counterparty_that_signs_nothing_costs_only_its_own_trades_and_stops_no_cancellation() {
+    let mut line = Line::new(HURRIED);
+    line.ration.as_mut().unwrap().others = [(PartyId(1), 0)].into();
+    let (member, counterparty, trade) = (PartyId(0), PartyId(1), "0".parse().unwrap());
+    let (from, to) = (AccountId(0), AccountId(1));
+    let others = [
+        Transaction::Cancel(Cancellation { member, counterparty, trade }.into()),
+        Transaction::Transfer { from, to, asset: AssetId::CASH, quantity: 1 },
+    ];
+    let others = others.map(|it| Offer { entries: [Entry::new(it)], trade: 2, at: 0 });
+    for offer in [offer(0, 1, 0, 0), offer(0, 2, 1, 0)].into_iter().chain(others) {
+        line.add(offer, true, 0);
+    }
+    assert!(matches!(
+        line.turned_back[..],
+        [(Offer { trade: 0, .. }, TurnedBack::Counterparty(PartyId(1)))]
+    ));
+    assert_eq!(line.waiting.len(), 3);
+}
