@@ -17,6 +17,8 @@ use crate::TurnedBack;
 
 /// An overload lasts if for so long results have come, entries have waited, and the backlog has not shrunk.
 const LASTING_MS: u64 = 3_000;
+const NEAR_PEAK: f64 = 0.95;
+const FRESH_MS: u64 = 250;
 /// It has ended when everything has been signed for so long.
 const LAPSE_MS: u64 = 5_000;
 /// The part must hardly change between the two sides of a trade. So offers are means over the first time, the
@@ -176,15 +178,18 @@ impl Ration {
             self.backlogs.clear();
             return false;
         }
+        // Results come in lumps, so backlogs are compared just after one.
+        if window.silence_ms > FRESH_MS {
+            return false;
+        }
         let all = window.pending + backlog.work as f64;
         self.backlogs.push_back((now, all));
         while self.backlogs.get(1).is_some_and(|&(then, _)| then + LASTING_MS <= now) {
             self.backlogs.pop_front();
         }
         let peak = self.backlogs.iter().map(|&(_, all)| all).fold(0.0, f64::max);
-        let has_not_shrunk =
-            self.backlogs[0].0 + LASTING_MS <= now && all >= peak * (1.0 - LEAST_STEP);
-        has_not_shrunk && window.silence_ms < STEP_MS && backlog.longest_wait_ms > self.patience_ms
+        let has_not_shrunk = self.backlogs[0].0 + LASTING_MS <= now && all >= NEAR_PEAK * peak;
+        has_not_shrunk && backlog.longest_wait_ms > self.patience_ms
     }
 
     /// Puts the aim into force.
