@@ -3,7 +3,11 @@
 use std::hint::select_unpredictable;
 use std::ops::Range;
 
-use crate::{STRIDE, Shard, Store, Transaction, View};
+use crate::{Shard, Store, Transaction, View};
+
+/// How many transactions ahead their accounts are asked for. A burst of requests would stall the core,
+/// where one at a time is served while it computes.
+const AHEAD: usize = 12;
 
 /// One thing that a transaction did to one counter.
 #[derive(Clone, Copy)]
@@ -72,11 +76,10 @@ impl<K: Copy + Eq, F: Copy> Chunk<K, F> {
         let mut results = Vec::with_capacity(range.len());
         let mut transaction_starts = Vec::with_capacity(range.len() + 1);
         transaction_starts.push(0);
+        store.prefetch_context(transactions.iter().take(AHEAD).flat_map(T::hints));
         for (offset, transaction) in transactions.iter().enumerate() {
-            if offset.is_multiple_of(STRIDE) {
-                store.prefetch_context(
-                    transactions[offset..].iter().take(STRIDE).flat_map(T::hints),
-                );
+            if let Some(later) = transactions.get(offset + AHEAD) {
+                store.prefetch_context(later.hints());
             }
             recorder.begin((range.start + offset) as u32);
             results.push(transaction.execute(&mut recorder));

@@ -46,6 +46,18 @@ fn shard_of(trade: TradeKey) -> usize {
     usize::from(trade.0.0[0]) % SHARDS
 }
 
+/// For a loop whose items each take four steps through memory: the item that is due for each step. What
+/// one step has asked for then comes while other items are worked on.
+#[inline]
+fn staggered(items: usize) -> impl Iterator<Item = [Option<usize>; 4]> {
+    const GAP: usize = 6;
+    let turns = if items == 0 { 0 } else { items + 3 * GAP };
+    (0..turns).map(move |turn| {
+        let due = |step: usize| Some(turn.wrapping_sub(step * GAP)).filter(|&item| item < items);
+        [due(0), due(1), due(2), due(3)]
+    })
+}
+
 impl Instructions {
     /// Each page comes with the number of its shard.
     pub(crate) fn from_pages(pages: Vec<(u8, (Arc<Page>, PageTree))>) -> Self {
@@ -62,17 +74,18 @@ impl Instructions {
 
     /// What is kept of each trade. The sides that are pending are appended to `pending`.
     pub(crate) fn find(&self, trades: &[TradeKey], pending: &mut Vec<PendingSide>) -> Vec<KeptAs> {
-        let mut all_kept = vec![KeptAs::Nothing; trades.len()];
         let shard = |trade| &self.shards[shard_of(trade)];
-        let mut likely = Vec::with_capacity(STRIDE);
-        for (stride, kept) in trades.chunks(STRIDE).zip(all_kept.chunks_mut(STRIDE)) {
-            stride.iter().for_each(|&trade| shard(trade).prefetch_entry(trade));
-            likely.extend(stride.iter().enumerate().filter_map(|(nth, &trade)| {
-                Some((nth, trade, shard(trade).prefetch_likely_line(trade)?))
-            }));
-            likely.iter().for_each(|&(_, trade, slot)| shard(trade).prefetch_terms(slot));
-            for (nth, trade, slot) in likely.drain(..) {
-                kept[nth] = shard(trade).find(trade, slot, pending);
+        let (mut all_kept, mut likely) =
+            (Vec::with_capacity(trades.len()), vec![None; trades.len()]);
+        for [first, second, third, last] in staggered(trades.len()) {
+            first.inspect(|&at| shard(trades[at]).prefetch_entry(trades[at]));
+            second.inspect(|&at| likely[at] = shard(trades[at]).prefetch_likely_line(trades[at]));
+            if let Some(at) = third {
+                likely[at].inspect(|&slot| shard(trades[at]).prefetch_terms(slot));
+            }
+            if let Some(at) = last {
+                let find = |slot| shard(trades[at]).find(trades[at], slot, pending);
+                all_kept.push(likely[at].map_or(KeptAs::Nothing, find));
             }
         }
         all_kept

@@ -15,11 +15,11 @@ use tallyrun_protocol::codec::push_with;
 use tallyrun_protocol::{Digest, Height, PartyId, Timestamp};
 use triomphe::Arc;
 
-use super::STRIDE;
 use super::dues::{Dues, Found};
 use super::line::{Line, Queue};
 use super::lists::{Course, Lists};
 use super::page::Page;
+use super::{STRIDE, staggered};
 use crate::free_slots::FreeSlots;
 use crate::hashing;
 use crate::memory::prefetch_unaligned;
@@ -154,15 +154,19 @@ impl Shard {
 
     pub(super) fn keep<'a>(&mut self, all: impl Iterator<Item = Line<'a>>) {
         let all = Vec::from_iter(all);
-        let mut used = Vec::with_capacity(STRIDE);
-        for stride in all.chunks(STRIDE) {
-            stride.iter().for_each(|new| self.prefetch_entry(new.trade()));
-            used.extend(stride.iter().filter_map(|new| self.by_trade.slots(&new.trade().0).next()));
-            used.dedup();
-            let free = self.free.iter().take(stride.len() - used.len());
-            used.iter().copied().chain(free).for_each(|slot| self.prefetch_slot(slot));
-            used.drain(..).for_each(|slot| self.prefetch_terms(slot));
-            for &new in stride {
+        let mut likely = vec![None; all.len()];
+        for [first, second, third, last] in staggered(all.len()) {
+            first.inspect(|&at| self.prefetch_entry(all[at].trade()));
+            if let Some(at) = second {
+                likely[at] = self.by_trade.slots(&all[at].trade().0).next();
+                likely[at].inspect(|&slot| self.prefetch_slot(slot));
+                if at % 8 == 0 {
+                    // Two lines in three take a free slot.
+                    self.free.iter().skip(6).take(6).for_each(|slot| self.prefetch_slot(slot));
+                }
+            }
+            third.and_then(|at| likely[at]).inspect(|&slot| self.prefetch_terms(slot));
+            if let Some(new) = last.map(|at| all[at]) {
                 let own = self.search(new.trade()).find(|(_, side)| side.member() == new.member());
                 let slot = own.map_or(self.free.lowest(), |(slot, _)| slot);
                 self.replace(slot, new, Course::Forward);
@@ -179,11 +183,12 @@ impl Shard {
     pub(super) fn remove(&mut self, queue: Queue, mut found: Found) -> Overdue {
         self.dues.give_back(&mut found, queue);
         let mut overdue = Overdue::default();
-        for stride in found.slots.chunks(STRIDE) {
-            stride.iter().for_each(|&(_, slot)| self.prefetch_slot(slot));
-            stride.iter().for_each(|&(_, slot)| self.prefetch_terms(slot));
-            stride.iter().for_each(|&(_, slot)| self.prefetch_entry(self.line(slot).trade()));
-            for &(_, slot) in stride {
+        for steps in staggered(found.slots.len()) {
+            let [first, second, third, last] = steps.map(|at| Some(found.slots[at?].1));
+            first.inspect(|&slot| self.prefetch_slot(slot));
+            second.inspect(|&slot| self.prefetch_terms(slot));
+            third.inspect(|&slot| self.prefetch_entry(self.line(slot).trade()));
+            if let Some(slot) = last {
                 match self.line(slot).pending() {
                     Some(expired) => overdue.pending.push(expired),
                     None => overdue.ended.push(self.line(slot).member()),
