@@ -19,13 +19,13 @@ about 540,000 matched or 2.65 million plain trades a second, however many cores 
 | What standbys rescue on an idle chain | 16 MiB | the same |
 
 The last three are what liars get for nothing. They were fractions of a block, or of the uncertified work, and now count in blocks of 8 MiB at most. For all parameters that protocols 1 and 2 allow,
-each formula gives what it gave before. `largest_block.rs` made a block of 79.9 MB with 538,384 endings on four real validators, and a fifth start filled in its history across it.
+each formula gives what it gave before. `largest_block.rs` made a block of 79.9 MB with 538,384 endings on four real validators, one of which then filled in its history across it.
 
 ## The options
 
 | Option | Why not |
 |---|---|
-| 16 MiB for every new network, with one limit on pages for all clients | We built this first, and raised the limit of the followers' test to 1 GiB. A second reader saw that a liar could then send the long pages on every network, also under protocol 2. It broke a promise for users who gain nothing |
+| 16 MiB for every new network, with one limit on pages for all clients | We built this first, and raised the limit of the followers' test to 1 GiB. A review found that a liar could then send the long pages on every network, also under protocol 2. It broke a promise for users who gain nothing |
 | 16 MiB within 512 MiB, by letting fewer instructions expire in a block | A block of second sides alone has 524,288 endings. By our reckoning the bound would still be 90 MB or more, and the export parses a block whole |
 | 24 MiB | It would order a million matched trades a second with room to spare, but eight cores cannot execute those yet |
 | Blocks more often | A block takes a round of votes, which the distances fix |
