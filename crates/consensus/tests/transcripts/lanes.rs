@@ -40,6 +40,24 @@ fn a_gap_in_a_lane_is_fetched_from_its_author_and_a_near_peer_before_any_block_n
 }
 
 #[test]
+fn an_author_that_has_long_been_heard_is_asked_for_a_gap_only_after_the_near_peer() {
+    let mut s = Stage::new();
+    s.handle(Event::RoundTrips(vec![0, 300, 400, 100]));
+    let listen = |s: &mut Stage, ms: u64| {
+        for _ in 0..ms / 100 {
+            (1..4).for_each(|from| s.hear(from, Message::Beat { first_turn: <_>::default() }));
+            s.wait(100);
+        }
+    };
+    listen(&mut s, tallyrun_protocol::timing::CONGESTION_MS);
+    let lost = s.batch(2, Tip::START, "lost");
+    s.hear(2, Message::Batch(s.batch(2, lost.tip(), "last")));
+    listen(&mut s, 3 * DELAY_MS);
+    let requests = s.sent().filter(|(_, message)| matches!(message, Message::FetchBatches(_)));
+    assert_eq!(Vec::from_iter(requests.map(|(to, _)| to)), [[ValidatorId(3)], [ValidatorId(2)]]);
+}
+
+#[test]
 fn the_messages_of_a_leaders_answer_may_come_in_any_order() {
     let mut s = Stage::new();
     let leader = s.block(&s.tip, 10).author.0;
