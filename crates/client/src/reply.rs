@@ -32,6 +32,8 @@ impl From<ProofError> for Unverified {
 }
 
 pub(crate) fn decode_notices(body: Bytes) -> Decoded<Vec<CertifiedNotice>> {
+    let most_bytes = Vec::<CertifiedNotice>::MAX_BYTES;
+    let body = tallyrun_columns::notices::unpack(body, most_bytes).ok_or(None)?;
     take_list(body, usize::MAX, |rest| take(rest, usize::MAX))
 }
 

@@ -8,10 +8,11 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use rand::{RngExt, seq::IndexedRandom};
 use serde::{Serialize, de::DeserializeOwned};
+use tallyrun_columns::Columns;
 use tallyrun_consensus::{BatchRange, LaneAcks, Message, ShortProposal};
 use tallyrun_net::Sender;
 use tallyrun_node::{
-    Columns, Hooks, Outgoing, PeerMessage,
+    Hooks, Outgoing, PeerMessage,
     backfill_message::{self as backfill, Part, Wanted},
     snapshot_message::{self as snapshots, PieceId},
 };

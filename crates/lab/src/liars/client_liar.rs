@@ -82,7 +82,10 @@ async fn lie(State(forger): State<Shared>, request: Request, next: Next) -> Resp
         None if path.starts_with("/v1/endings") => {
             format.rewrite(&truth, |notice: Option<_>| forger.notices(Vec::from_iter(notice)).pop())
         }
-        None if path.ends_with("/notices") => format.rewrite(&truth, |page| forger.notices(page)),
+        None if path.ends_with("/notices") => {
+            let page = tallyrun_columns::notices::unpack(truth.clone(), BODY_LIMIT)?;
+            format.rewrite(&page, |page| forger.notices(page))
+        }
         None => format.rewrite(&truth, |page| forger.page(page)),
     });
     Response::from_parts(head, forged.map_or(truth.into(), Body::from))

@@ -1,5 +1,6 @@
 //! What a member asks about its instructions: which are pending, and how they ended.
 
+use axum::response::IntoResponse;
 use serde::Deserialize;
 use tallyrun_protocol::{
     CertifiedNotice, Digest, Height, Notice, Obligation, PartyId,
@@ -13,7 +14,7 @@ use super::{
     extract::{Caller, Path, Query, TimeoutMs},
     filling::Filling,
     history, lists,
-    reply::Reply,
+    reply::{Format, Reply},
 };
 use crate::{certification::ExecutedBlock, clients::problem::refuse};
 
@@ -24,6 +25,7 @@ pub(crate) struct Params {
     member: Option<PartyId>,
     whose: Whose,
     dated: bool,
+    packed: bool,
     height: Height,
     index: u32,
     min_height: Height,
@@ -88,7 +90,7 @@ async fn ended(caller: &Caller, id: Digest) -> Result<CertifiedNotice, Problem> 
 pub(crate) async fn notices(
     caller: Caller,
     Path(member): Path<PartyId>,
-    Query(Params { from, timeout_ms, .. }): Query<Params>,
+    Query(Params { from, packed, timeout_ms, .. }): Query<Params>,
 ) -> Reply {
     caller.shared.answering()?;
     let Caller { shared, address, .. } = &caller;
@@ -110,7 +112,9 @@ pub(crate) async fn notices(
         }
     }
     shared.answering()?;
-    Ok(caller.format.reply(&page.items))
+    let may_pack = packed && caller.format == Format::Binary;
+    let packed = may_pack.then(|| tallyrun_columns::notices::pack(&page.items)).flatten();
+    Ok(packed.map_or_else(|| caller.format.reply(&page.items), IntoResponse::into_response))
 }
 
 /// Only the first notice of a page is waited for. A later one is none unless it is certified already.

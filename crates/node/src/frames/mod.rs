@@ -1,7 +1,6 @@
 //! What validators say to each other, and how a request for history or a snapshot is answered.
 
 pub mod backfill;
-pub(crate) mod columns;
 #[cfg(feature = "next-protocol")]
 mod compact_batch;
 pub(crate) mod courier;

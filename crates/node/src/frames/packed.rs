@@ -1,4 +1,4 @@
-//! A large batch, compressed with Zstandard. It serves for peers that know no [columns](super::columns), and for
+//! A large batch, compressed with Zstandard. It serves for peers that know no [columns](tallyrun_columns), and for
 //! batches that those do not fit. journal/packed-batches.md has the figures.
 
 use std::cell::RefCell;

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use strum::EnumDiscriminants;
+use tallyrun_columns::Columns;
 use tallyrun_consensus::{Message, MessageKind};
 use tallyrun_protocol::{
     Batch, Epoch, Release,
@@ -12,7 +13,6 @@ use tallyrun_protocol::{
 
 use super::{
     backfill,
-    columns::Columns,
     dialect::Dialect,
     packed::Packed,
     sign_of_life::SignOfLife,
@@ -197,8 +197,9 @@ impl PeerMessage {
 #[cfg(test)]
 mod tests {
     use tallyrun_protocol::{
-        BatchBody, Block, BlockBody, Committee, Height, Signature, Timestamp, Tip, ValidatorId,
-        development, validity::genesis_block,
+        AccountId, BatchBody, Block, BlockBody, Committee, Digest, Entry, Envelope, Height,
+        PartyId, Signature, Timestamp, Tip, Transaction, ValidatorId, development,
+        validity::genesis_block,
     };
 
     use super::*;
@@ -229,6 +230,28 @@ mod tests {
         assert_eq!(PeerMessage::parse(&frame).unwrap().unpacked().unwrap().frame(), batch.frame());
 
         assert!(PeerMessage::Packed(Packed::of(&page.frame()).unwrap()).unpacked().is_none());
+    }
+
+    #[test]
+    fn a_batch_goes_in_columns_only_to_a_peer_that_knows_them_and_only_if_they_fit_it() {
+        let entries = (0..500).map(|id| Entry::new(Transaction::Freeze { account: AccountId(id) }));
+        let (entries, key) = (entries.collect(), development::party_key(PartyId(0)));
+        let envelope = Envelope::sign(Digest::ZERO, Timestamp(0), 0, entries, &[&key]).unwrap();
+        let PeerMessage::Consensus(_, Message::Batches(odd)) = batches(&[9_000]) else { panic!() };
+        let envelopes = vec![envelope.bytes().clone(); 4];
+        let usual = Batch::new(BatchBody { envelopes, ..BatchBody::clone(&odd[0]) });
+        for (batch, dialect, kind) in [
+            (&usual, Dialect::Release0_5, "columns"),
+            (&usual, Dialect::Release0_4, "packed"),
+            (&odd[0], Dialect::Release0_5, "packed"),
+        ] {
+            let message = PeerMessage::packed(Epoch(0), batch, dialect);
+            assert!(message.kind() == kind && message.dialect() <= dialect);
+            let back = PeerMessage::parse(&message.frame()).unwrap().unpacked();
+            assert!(
+                matches!(back, Some(PeerMessage::Consensus(_, Message::Batch(it))) if it == *batch)
+            );
+        }
     }
 
     #[test]

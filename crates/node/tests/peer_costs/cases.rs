@@ -3,13 +3,12 @@
 use std::{iter::successors, ops::Range};
 
 use bytes::Bytes;
+use tallyrun_columns::Columns;
 use tallyrun_consensus::{
     BatchRange, Certificates, Change, Endorsement, LaneAcks, Message, Proposal, ShortProposal, Tc,
     Timeout, Vote,
 };
-use tallyrun_node::{
-    Columns, PeerMessage, backfill_message as backfill, snapshot_message as snapshots,
-};
+use tallyrun_node::{PeerMessage, backfill_message as backfill, snapshot_message as snapshots};
 use tallyrun_protocol::{
     AccountId, Aggregate, AssetId, Batch, BatchBody, Block, BlockBody, Checkpoint, CheckpointProof,
     Committee, Digest, Entry, Envelope, Epoch, EpochChange, EpochRecord, Genesis, Height, Identify,

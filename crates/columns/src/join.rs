@@ -1,17 +1,17 @@
-//! The receiver's side: from columns to envelopes. Nothing in them is trusted.
+//! The receiver's side: from columns to rows. Nothing in them is trusted.
 
 use std::ops::Range;
 
 use bytes::Bytes;
 
-use super::{
+use crate::{
     DIGITS, LONGEST_RUN, MOST_BYTES, MOST_NUMBERS,
     bits::Reader,
-    layout::{self, COLUMNS, Column, LONGEST_TEXT, Mover, Text},
+    layout::{COLUMNS, Column, LONGEST_TEXT, Layout, Mover, Text},
     numbers,
 };
 
-pub(super) struct Join<'a> {
+pub(crate) struct Join<'a> {
     bits: Reader<'a>,
     opaque: &'a [u8],
     /// Of all the columns that have been needed so far.
@@ -19,14 +19,19 @@ pub(super) struct Join<'a> {
     /// For each column, where its unused numbers are among those. It ends at zero until it is needed.
     unused: [Range<usize>; COLUMNS],
     last_count: usize,
-    /// The envelope at hand.
+    /// The row at hand.
     bytes: Vec<u8>,
-    /// For that envelope and the later ones.
+    /// For that row and the later ones.
     room: usize,
 }
 
 impl<'a> Join<'a> {
-    pub(super) fn all(count: u16, bits: &'a [u8], opaque: &'a [u8]) -> Option<Vec<Bytes>> {
+    pub(crate) fn all(
+        count: u16,
+        layout: Layout,
+        bits: &'a [u8],
+        opaque: &'a [u8],
+    ) -> Option<Vec<Bytes>> {
         let mut join = Self {
             bits: Reader::new(bits),
             opaque,
@@ -36,15 +41,15 @@ impl<'a> Join<'a> {
             bytes: Vec::new(),
             room: MOST_BYTES,
         };
-        let mut envelopes = Vec::new();
+        let mut rows = Vec::new();
         for _ in 0..count {
             join.bytes.clear();
-            layout::envelope(&mut join)?;
+            layout.move_row(&mut join)?;
             join.room = join.room.checked_sub(join.bytes.len())?;
-            envelopes.push(Bytes::copy_from_slice(&join.bytes));
+            rows.push(Bytes::copy_from_slice(&join.bytes));
         }
         let is_used_up = join.unused.iter().all(Range::is_empty) && join.opaque.is_empty();
-        (is_used_up && join.bits.is_at_end()).then_some(envelopes)
+        (is_used_up && join.bits.is_at_end()).then_some(rows)
     }
 
     #[inline(always)]
@@ -107,7 +112,7 @@ impl Mover for Join<'_> {
         }
         let length = self.bytes.len() - start;
         self.bytes[start - 1] = length as u8;
-        // Every entry has a text, so this also stops an envelope that is too long.
+        // Every entry and ending has a text, so this also stops a row that is too long.
         (length <= LONGEST_TEXT && start <= self.room).then_some(())
     }
 

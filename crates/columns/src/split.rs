@@ -1,17 +1,17 @@
-//! The sender's side: from envelopes to columns.
+//! The sender's side: from rows to columns.
 
 use bytes::Bytes;
 
-use super::{
+use crate::{
     DIGITS, LONGEST_RUN, MOST_NUMBERS,
     bits::Writer,
-    layout::{self, COLUMNS, Column, Mover, Text},
+    layout::{self, COLUMNS, Column, Layout, Mover, Text},
     numbers,
 };
 
 #[derive(Default)]
-pub(super) struct Split<'a> {
-    /// What is left of the envelope at hand.
+pub(crate) struct Split<'a> {
+    /// What is left of the row at hand.
     rest: &'a [u8],
     /// Fewer digits in a row count as characters.
     shortest_run: usize,
@@ -27,23 +27,23 @@ pub(super) struct Split<'a> {
 }
 
 impl<'a> Split<'a> {
-    /// Nothing if the layout does not fit some envelope.
-    pub(super) fn of(envelopes: &'a [Bytes], shortest_run: usize) -> Option<Self> {
+    /// Nothing if the layout does not fit some row.
+    pub(crate) fn of(rows: &'a [Bytes], layout: Layout, shortest_run: usize) -> Option<Self> {
         let mut split =
             Self { shortest_run, columns: vec![Vec::new(); COLUMNS], ..Self::default() };
-        for envelope in envelopes {
-            split.rest = envelope;
-            layout::envelope(&mut split).filter(|()| split.rest.is_empty())?;
+        for row in rows {
+            split.rest = row;
+            layout.move_row(&mut split).filter(|()| split.rest.is_empty())?;
         }
         Some(split)
     }
 
-    pub(super) fn has_random_texts(&self) -> bool {
+    pub(crate) fn has_random_texts(&self) -> bool {
         self.ragged_texts > self.texts / 16
     }
 
     /// The columns' bits and the opaque bytes, unless they are more than a receiver takes.
-    pub(super) fn finish(self) -> Option<[Vec<u8>; 2]> {
+    pub(crate) fn finish(self) -> Option<[Vec<u8>; 2]> {
         if self.columns.iter().map(Vec::len).sum::<usize>() > MOST_NUMBERS {
             return None;
         }

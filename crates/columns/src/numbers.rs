@@ -3,7 +3,7 @@
 //! Each form comes down to *runs*. A run states its least number and the step that divides all the others'
 //! distances from it, and then each distance in steps. So a constant takes no bits, and round lots few.
 
-use super::bits::{Reader, WIDTH_BITS, Writer, width};
+use crate::bits::{Reader, WIDTH_BITS, Writer, width};
 
 const FORM_BITS: u32 = 2;
 /// The numbers themselves.
@@ -17,7 +17,7 @@ const DICTIONARY: u64 = 2;
 const WORTH_A_SEARCH_BITS: u64 = 192;
 
 /// There must be some.
-pub(super) fn write(numbers: &[u64], to: &mut Writer) {
+pub(crate) fn write(numbers: &[u64], to: &mut Writer) {
     let plain = Run::of(numbers.to_vec());
     if plain.bits < WORTH_A_SEARCH_BITS {
         to.put(PLAIN, FORM_BITS);
@@ -47,7 +47,7 @@ pub(super) fn write(numbers: &[u64], to: &mut Writer) {
 }
 
 /// Fills the column, which is not empty. It takes time in proportion to its length, whatever the bits say.
-pub(super) fn read(from: &mut Reader, numbers: &mut [u64]) -> Option<()> {
+pub(crate) fn read(from: &mut Reader, numbers: &mut [u64]) -> Option<()> {
     match from.take(FORM_BITS) {
         PLAIN => Run::read(from, numbers),
         DIFFERENCES => read_sums(from, numbers, unzigzag),

@@ -1,13 +1,13 @@
+use bytes::Bytes;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use tallyrun_consensus::Message;
 use tallyrun_protocol::{
-    AccountId, AssetId, Booking, Dated, DatedInstruction, Digest, Entry, Epoch, Instruction, Once,
-    PartyId, Side, Signature, Timestamp, Tip, TradeId, Transaction, ValidatorId,
-    development::party_key,
+    AccountId, AssetId, Booking, Dated, DatedInstruction, Digest, Entry, Envelope, Epoch,
+    Instruction, Once, PartyId, Side, Signature, Timestamp, Tip, TradeId, Transaction, ValidatorId,
+    codec, development::party_key,
 };
 
-use super::{bits::Writer, *};
-use crate::frames::{dialect::Dialect, peer_message::PeerMessage};
+use super::*;
+use crate::{bits::Writer, numbers};
 
 const NOW: Timestamp = Timestamp(1_800_000_000_000);
 
@@ -22,7 +22,7 @@ fn batch_of(entries: &[Entry]) -> Batch {
     batch(entries.chunks(80).map(|some| sign(some).bytes().clone()).collect())
 }
 
-fn instruction(name: &str, dice: &mut StdRng) -> Instruction {
+pub(crate) fn instruction(name: &str, dice: &mut StdRng) -> Instruction {
     let quantity = 100 * dice.random_range(1..50);
     Instruction {
         member: PartyId(1),
@@ -86,39 +86,20 @@ fn mixed() -> Batch {
     batch_of(&entries)
 }
 
-fn frame_bytes(batch: &Batch, dialect: Dialect) -> usize {
-    let frame = PeerMessage::packed(Epoch(1), batch, dialect).frame();
-    let back = PeerMessage::parse(&frame).unwrap().unpacked().unwrap();
-    assert!(matches!(back, PeerMessage::Consensus(Epoch(1), Message::Batch(it)) if it == *batch));
-    frame.len()
-}
-
 #[test]
 fn every_kind_in_the_layout_comes_back_as_it_was() {
     assert_eq!(Columns::of(&mixed()).unwrap().join(), Some(mixed()));
 }
 
+/// Zstandard leaves 39% and 49% of these.
 #[test]
-fn instructions_take_a_fifth_less_than_release_0_4_sends_whatever_their_ids() {
+fn instructions_shrink_to_a_quarter_and_to_under_two_fifths_if_their_ids_are_random() {
     let random_ids = instructions(|dice| format!("{:032x}", dice.random::<u128>()));
-    for batch in [serial_ids(), random_ids] {
-        let [old, new] =
-            [Dialect::Release0_4, Dialect::Release0_5].map(|it| frame_bytes(&batch, it));
-        assert!(5 * new < 4 * old, "{new} against {old}");
+    for (batch, percent) in [(serial_ids(), 25), (random_ids, 38)] {
+        let columns = Columns::of(&batch).unwrap();
+        assert!(100 * codec::encoded_len(&columns) < percent * codec::encoded_len(&batch));
+        assert_eq!(columns.join(), Some(batch));
     }
-}
-
-#[test]
-fn a_peer_of_release_0_4_is_sent_no_columns() {
-    let message = PeerMessage::packed(Epoch(1), &serial_ids(), Dialect::Release0_4);
-    assert_eq!(message.dialect(), Dialect::Release0_4);
-}
-
-#[test]
-fn a_batch_that_the_layout_does_not_fit_is_compressed_as_it_is() {
-    let odd = batch([&serial_ids().envelopes[..], &["no envelope".into()]].concat());
-    assert!(Columns::of(&odd).is_none());
-    assert_eq!(frame_bytes(&odd, Dialect::Release0_5), frame_bytes(&odd, Dialect::Release0_4));
 }
 
 #[test]
@@ -139,8 +120,10 @@ fn an_envelope_with_any_byte_changed_is_joined_exactly_or_not_split() {
 
 #[test]
 fn columns_that_are_cut_short_or_go_on_are_refused_and_no_changed_bit_panics() {
-    let columns = Columns::of(&mixed()).unwrap();
-    let joins = |bits: &[u8]| Columns { bits: bits.to_vec().into(), ..columns.clone() }.join();
+    let columns = Columns::of(&mixed()).unwrap().envelopes;
+    let joins = |bits: &[u8]| {
+        Table { bits: bits.to_vec().into(), ..columns.clone() }.join(Layout::Envelope)
+    };
     assert!((0..columns.bits.len()).all(|end| joins(&columns.bits[..end]).is_none()));
     assert_eq!(joins(&[&columns.bits[..], &[0]].concat()), None);
     for bit in 0..8 * columns.bits.len() {
@@ -151,7 +134,7 @@ fn columns_that_are_cut_short_or_go_on_are_refused_and_no_changed_bit_panics() {
 }
 
 /// One envelope without signatures, of so many transfers that are all alike.
-fn transfers_alike(count: u64, account: u64) -> Option<Batch> {
+fn transfers_alike(count: u64, account: u64) -> Option<Vec<Bytes>> {
     let heading = [(1, 0); 6].into_iter().chain([(2, 0), (1, count)]);
     let entries = [0, 0, 0, account, account, account, account].map(|number| (count, number));
     let mut bits = Writer::default();
@@ -160,8 +143,7 @@ fn transfers_alike(count: u64, account: u64) -> Option<Batch> {
         bits.put_sized(count);
         numbers::write(&[number], &mut bits);
     }
-    let (rest, bits) = (BatchBody::clone(&batch(Vec::new())), bits.finish().into());
-    Columns { rest, envelopes: 1, bits, opaque: Bytes::new() }.join()
+    Table { rows: 1, bits: bits.finish().into(), opaque: Bytes::new() }.join(Layout::Envelope)
 }
 
 #[test]

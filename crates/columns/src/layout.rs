@@ -1,10 +1,10 @@
-//! The fields of an envelope in the order of its bytes, and the column that each goes to.
+//! The fields of an envelope or a notice in the order of its bytes, and the column that each goes to.
 //!
 //! It describes bytes and knows no type, so whatever it splits is joined exactly as it was, well formed or
-//! not. It is part of the frame's format: another layout needs another kind of frame.
+//! not. It is part of the formats: another layout needs another kind of frame, or of page.
 
-/// Splits an envelope's bytes into columns, or joins them from there. Each call moves one field.
-pub(super) trait Mover {
+/// Splits a row's bytes into columns, or joins them from there. Each call moves one field.
+pub(crate) trait Mover {
     /// A variable-length integer.
     fn number(&mut self, column: Column) -> Option<u64>;
     /// Eight bytes.
@@ -15,7 +15,7 @@ pub(super) trait Mover {
     fn opaque(&mut self, length: u64) -> Option<()>;
 }
 
-pub(super) type Column = usize;
+pub(crate) type Column = usize;
 
 const NETWORK: Column = 0;
 const EXPIRY: Column = NETWORK + KEY_WORDS;
@@ -34,42 +34,80 @@ const INSTRUCTION: Column = MOVEMENT + 5;
 const DATED: Column = INSTRUCTION + 9;
 const BOOKING: Column = DATED + 5;
 const SUBJECT: Column = BOOKING + 7;
-const REFERENCE: Text = Text(SUBJECT + 1);
+/// Its member, its number and how many endings it has.
+const NOTICE: Column = SUBJECT + 1;
+/// The kind of an end, its index and the other account.
+const END: Column = NOTICE + 3;
+const REFERENCE: Text = Text(END + 3);
 const TO_REFERENCE: Text = Text(REFERENCE.0 + Text::COLUMNS);
 const TRADE: Text = Text(TO_REFERENCE.0 + Text::COLUMNS);
-pub(super) const COLUMNS: usize = TRADE.0 + Text::COLUMNS;
+pub(crate) const COLUMNS: usize = TRADE.0 + Text::COLUMNS;
 
 const KEY_WORDS: usize = 4;
 const HAS_TO_REFERENCE: u64 = 2;
 const SIGNATURE_BYTES: u64 = 64;
-pub(super) const LONGEST_TEXT: usize = 52;
+pub(crate) const LONGEST_TEXT: usize = 52;
 
 /// The columns of a text, which is a row of *symbols*: characters, and runs of digits.
 #[derive(Clone, Copy)]
-pub(super) struct Text(Column);
+pub(crate) struct Text(Column);
 
 impl Text {
     /// Further runs of digits share the last of their columns.
-    pub(super) const RUNS: usize = 4;
+    pub(crate) const RUNS: usize = 4;
     const COLUMNS: usize = 1 + Self::RUNS + LONGEST_TEXT;
 
     /// Of how many symbols it has.
-    pub(super) fn count(self) -> Column {
+    pub(crate) fn count(self) -> Column {
         self.0
     }
 
     /// Of the numbers that the runs spell.
-    pub(super) fn run(self, nth: usize) -> Column {
+    pub(crate) fn run(self, nth: usize) -> Column {
         self.0 + 1 + nth.min(Self::RUNS - 1)
     }
 
-    pub(super) fn symbol(self, place: usize) -> Option<Column> {
+    pub(crate) fn symbol(self, place: usize) -> Option<Column> {
         (place < LONGEST_TEXT).then_some(self.0 + 1 + Self::RUNS + place)
     }
 }
 
-/// Nothing if the mover fails, or meets one of the rare transactions that change keys or the registry.
-pub(super) fn envelope(mover: &mut impl Mover) -> Option<()> {
+#[derive(Clone, Copy)]
+pub(crate) enum Layout {
+    /// Without the rare transactions that change keys or the registry.
+    Envelope,
+    /// Without events.
+    Notice,
+}
+
+impl Layout {
+    /// Nothing if the mover fails, or meets what the layout leaves out.
+    pub(crate) fn move_row(self, mover: &mut impl Mover) -> Option<()> {
+        match self {
+            Self::Envelope => envelope(mover),
+            Self::Notice => notice(mover),
+        }
+    }
+}
+
+fn notice(mover: &mut impl Mover) -> Option<()> {
+    const SETTLED: u64 = 0;
+    const CANCELLED: u64 = 1;
+
+    numbers(mover, NOTICE, 2)?;
+    for _ in 0..mover.number(NOTICE + 2).filter(|&endings| endings > 0)? {
+        instruction(mover)?;
+        mover.text(REFERENCE)?;
+        match mover.number(END)? {
+            SETTLED => numbers(mover, END + 1, 2)?,
+            CANCELLED => numbers(mover, END + 1, 1)?,
+            _ => {}
+        }
+    }
+    Some(())
+}
+
+fn envelope(mover: &mut impl Mover) -> Option<()> {
     key(mover, NETWORK)?;
     numbers(mover, EXPIRY, 2)?;
     for _ in 0..mover.number(SIGNERS)? {
