@@ -102,9 +102,11 @@ impl Mover for Join<'_> {
                 self.bytes.push(symbol as u8);
                 continue;
             };
+            let digits =
+                usize::try_from(digits).ok().filter(|it| (1..=LONGEST_RUN).contains(it))?;
             let (mut number, end) = (self.take(columns.run(runs))?, self.bytes.len());
             runs += 1;
-            self.bytes.resize(end + LONGEST_RUN.min(digits as usize), b'0');
+            self.bytes.resize(end + digits, b'0');
             for digit in self.bytes[end..].iter_mut().rev() {
                 *digit += (number % 10) as u8;
                 number /= 10;

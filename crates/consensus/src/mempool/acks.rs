@@ -3,8 +3,8 @@
 //! Every voter may have to name every lane to the coming leaders, so whole tips would fill their lines. A *mark*
 //! is the end of a tip's sequence and a short hash of its id. An author could easily make two forks with one
 //! short hash, and have a leader order the one that no voter holds. So each message hashes with a salt of its
-//! own, drawn after the batches came. A fork then passes with one voter by a chance of one in 2,048 at most, and
-//! it takes more than f voters to be mistaken about it before a quorum lacks it.
+//! own, drawn after the batches came. A fork then passes in one message by a chance of one in 2,048 at most, or
+//! one in 256 over all that a leader keeps of a voter. And it takes more than f voters to be mistaken about it before a quorum lacks it.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
