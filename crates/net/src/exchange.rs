@@ -167,7 +167,10 @@ impl Exchange {
         let up = Vec::from_iter(self.linked_validators().map(|peer| &peer.status));
         let wait = common(&up, self.faulty(), |link| link.wait.as_secs_f64());
         let rate = common(&up, self.faulty(), |link| -(link.bytes_per_second as f64));
+        let validators = self.peers.iter().filter(|peer| peer.is_validator()).count();
+        let unreachable = validators.saturating_sub(up.len() + 1);
         self.backlog = Backlog {
+            is_quorum_bare: unreachable >= self.faulty().max(1),
             wait: wait.map_or(Duration::ZERO, |link| link.wait),
             bytes_per_second: rate.map_or(0, |link| link.bytes_per_second),
             is_slowed,

@@ -71,6 +71,8 @@ pub struct Backlog {
     pub is_slowed: bool,
     /// Whether a burst has been leaving for some time, on a line that has not been seen to carry as much.
     pub is_bursting: bool,
+    /// Whether as many validators are unreachable as may be faulty, or more, and at least one.
+    pub is_quorum_bare: bool,
 }
 
 /// The link with the least `harm` but for `faulty` others. Faulty peers can report that all is well,

@@ -37,6 +37,24 @@ fn a_burst_of_losses_delays_no_vote_and_loses_no_batch() {
 }
 
 #[test]
+fn while_every_vote_is_needed_a_longer_burst_costs_none_a_round_trip() {
+    let worst = |mute| {
+        let mut world = World::connected(4, Conditions::default());
+        world.conditions.mute = mute;
+        world.run(4 * SECOND);
+        world.conditions.bursts = Some((40 * MS, 997 * MS));
+        for _ in 0..200 {
+            world.send_to([PEER], 200, Urgent);
+            world.run(100 * MS);
+        }
+        world.time_until(|world| world.delivered(Urgent).count() == 200);
+        world.lateness(Urgent, 1.0)
+    };
+    assert!(worst(Some(tallyrun_protocol::ValidatorId(3))) <= 52 * MS);
+    assert!(worst(None) > 200 * MS);
+}
+
+#[test]
 fn reordering_is_not_taken_for_congestion() {
     let world = work(Conditions { reordering: 20 * MS, ..Conditions::default() });
     assert!(world.lateness(Prompt, 1.0) <= 21 * MS);

@@ -40,6 +40,12 @@ impl Courier {
                 self.post.send(&recent, &short, urgency);
                 self.post.send(&older, &message, urgency);
             }
+            // It would ride with a vote among the batches, which get no late copy.
+            PeerMessage::Consensus(_, Message::Endorsement(_))
+                if self.post.links.backlog().is_quorum_bare =>
+            {
+                self.post.send(to, &message, Urgency::Urgent);
+            }
             _ => self.post.send(to, &message, urgency),
         }
     }
