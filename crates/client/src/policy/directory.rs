@@ -279,7 +279,8 @@ impl Directory {
     /// A standby says that it has rescued an envelope from the lead. That is known a second before any result.
     pub(super) fn note_rescue(&mut self, lead: &Attempt, rescuer: usize, now: u64) {
         let is_news = !self.is_lost(lead) && !self.records[lead.validator].standing.is_paused(now);
-        if is_news && self.records[rescuer].standing.speak(now) {
+        let validators = self.len();
+        if is_news && self.records[rescuer].standing.speak(validators, now) {
             self.records[lead.validator].standing.accuse(rescuer, now);
             self.wariness.note_word(now);
             self.take_envelopes_from(lead.validator, Grounds::Word, now);
@@ -306,12 +307,11 @@ impl Directory {
         began >= lead.began + REACH_MS && height < block.height
     }
 
-    /// The lead has sat on an envelope, which these standbys may have rescued.
-    pub(super) fn convict(&mut self, lead: &Attempt, rescuers: &[Attempt], now: u64) {
+    /// The lead has sat on an envelope.
+    pub(super) fn convict(&mut self, lead: &Attempt, now: u64) {
         let Attempt { validator, began, .. } = *lead;
         let has_died = self.is_silent(validator) && self.accuser_of(lead).is_none();
         self.blame(validator, if has_died { Fault::Failed } else { Fault::Overtaken }, began, now);
-        rescuers.iter().for_each(|it| self.records[it.validator].standing.bear_out());
     }
 
     /// A result shows that the lead did not sit on an envelope which these standbys claim to have rescued.

@@ -20,6 +20,8 @@ const FAILURES: Ladder =
 const SITTINGS: Ladder =
     Ladder { first_ms: 30_000, factor: 8, longest_ms: 86_400_000, memory_ms: MEMORY_MS };
 pub(super) const MEMORY_MS: u64 = 600_000;
+/// For each validator of the network. So a third of them have one word a minute, and a few honest ones have enough.
+const UNHEEDED_MS: u64 = 20_000;
 /// By then a rescued envelope has its result, which tells whether its lead was at fault.
 pub(super) const PAUSE_MS: u64 = 2_500;
 
@@ -43,7 +45,7 @@ pub(super) struct Standing {
     trust: Trust,
     /// When a standby said that it sits, and which. It leads nothing new until a result tells.
     accusation: Option<(u64, usize)>,
-    /// Its own word against a lead counts again only from this time, unless a result bears it out.
+    /// Its own word against a lead counts again only from this time.
     is_heeded_from: u64,
 }
 
@@ -132,16 +134,13 @@ impl Standing {
         self.accusation.take_if(|(_, accuser)| *accuser == standby);
     }
 
-    /// Whether its word against a lead counts now. If so, the next does not.
-    pub(super) fn speak(&mut self, now: u64) -> bool {
+    /// Whether its word against a lead counts now. If so, the next does not, even if this one seems true: liars
+    /// that lead in turn can make an honest lead look like one that sits.
+    pub(super) fn speak(&mut self, validators: u64, now: u64) -> bool {
         let is_heeded = now >= self.is_heeded_from && !self.is_avoided(now);
         if is_heeded {
-            self.is_heeded_from = now + MEMORY_MS;
+            self.is_heeded_from = now + MEMORY_MS.min(validators * UNHEEDED_MS);
         }
         is_heeded
-    }
-
-    pub(super) fn bear_out(&mut self) {
-        self.is_heeded_from = 0;
     }
 }
