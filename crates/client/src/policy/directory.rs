@@ -466,7 +466,10 @@ impl Directory {
 
     fn sort(&mut self) {
         let Self { nearest_first, records, home, wariness, .. } = self;
-        nearest_first.sort_by_key(|&place| (place != *home, records[place].round_trip_ms, place));
+        // Ties go by lot, or the members of a region's dead homes would all choose one lane, and make it wait.
+        let (first, count) = (wariness.lot.unwrap_or(0) as usize % records.len(), records.len());
+        let turn = |place: usize| (place + first) % count;
+        nearest_first.sort_by_key(|&it| (it != *home, records[it].round_trip_ms, turn(it)));
         wariness.draw(nearest_first, |place| records[place].standing.last_sitting_ms());
     }
 }

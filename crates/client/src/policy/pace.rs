@@ -11,6 +11,8 @@ const MEMORY_ENVELOPES: u64 = 32;
 /// An envelope is late if it is ordered this long after it has reached its lead, and that much later than usual.
 const LATE_MS: u64 = 900;
 const MARGIN_MS: u64 = 500;
+/// Honest validators report a block's results closer together than this, also if one is far and loses a packet.
+const WITHHELD_MS: u64 = 900;
 /// The blocks of some seconds are remembered.
 const KEPT_BLOCKS: usize = 32;
 /// A rescue takes one block that shows the omission, and another that is made meanwhile.
@@ -28,10 +30,16 @@ pub struct Ordered {
     pub work: u64,
 }
 
+struct Sighting {
+    made: u64,
+    /// When the first result from it came.
+    heard: u64,
+}
+
 #[derive(Default)]
 pub(super) struct Pace {
-    /// When the latest blocks with results were made.
-    blocks: BTreeMap<Height, u64>,
+    /// The latest blocks with results.
+    blocks: BTreeMap<Height, Sighting>,
     /// The block since which the rate is being taken.
     mark: Option<Ordered>,
     /// Of work, which is about the envelopes' bytes.
@@ -42,8 +50,8 @@ pub(super) struct Pace {
 }
 
 impl Pace {
-    pub(super) fn note_block(&mut self, block: Ordered) {
-        self.blocks.insert(block.height, block.at);
+    pub(super) fn note_block(&mut self, block: Ordered, now: u64) {
+        self.blocks.entry(block.height).or_insert(Sighting { made: block.at, heard: now });
         if self.blocks.len() > KEPT_BLOCKS {
             self.blocks.pop_first();
         }
@@ -73,9 +81,15 @@ impl Pace {
     /// Whether too few blocks were made meanwhile for a rescue. It was then the chain that was slow, whatever
     /// standbys say.
     pub(super) fn was_stalled(&self, arrived: u64, block: Ordered) -> bool {
-        let is_too_early = |(_, at): &(&Height, &u64)| **at < arrived + REACH_MS;
+        let is_too_early = |(_, seen): &(&Height, &Sighting)| seen.made < arrived + REACH_MS;
         let last = self.blocks.iter().rfind(is_too_early);
         last.is_some_and(|(&height, _)| block.height.since(height) <= RESCUE_BLOCKS)
+    }
+
+    /// Whether the result comes long after others have shown that its block was certified. It has been owed since `due`.
+    pub(super) fn was_withheld(&self, due: u64, block: Ordered, now: u64) -> bool {
+        let heard = self.blocks.range(block.height..).map(|(_, seen)| seen.heard).min();
+        heard.is_some_and(|heard| now >= heard.max(due) + WITHHELD_MS)
     }
 
     pub(super) fn note_strain(&mut self, now: u64) {

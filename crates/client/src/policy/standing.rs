@@ -34,7 +34,7 @@ pub enum Fault {
     Overtaken,
     /// It claimed to have rescued an envelope that was ordered too early for that.
     FalseAlarm,
-    /// It was slow to refuse an envelope or to answer a read.
+    /// It was slow to refuse an envelope, to report its result or to answer a read.
     Slow,
 }
 
