@@ -43,6 +43,7 @@ All other decisions follow, by subject. [The bugs](bugs/README.md) have an index
 | [What each rule of liveness is worth](rules-of-liveness.md) | Each has a transcript that fails without it. Late starters, extra turns, clocks, dead leaders in a row, and why a recovery can still take over 5 s. |
 | [Overlapping views](overlapping-views.md) | Views still follow each other. Slots by the clock beat slow leaders, draw against withholders, and lose against sitters. |
 | [Terms](terms.md) | The leader changes in every view, although one that stays for 100 s would cost slow liars more. |
+| [The roster](roster.md) | Five seats take turns, a majority evicts the slow, and a lease bounds what liars can do with all five. |
 | [One budget for each peer](peer-budget.md) | A peer pays in measured time for all that it causes. |
 | [What each kind of liar cost](liars.md) | A suspect gets no turn and no trust, and a client that has been let down keeps to leads that have delivered. |
 | [Junk in a lane](junk.md) | A lane may carry only as many bytes as its paid ones have earned. |

@@ -112,6 +112,36 @@ def test_a_suspect_is_named_with_what_it_did(network, page):
     expect_diagnosis(page, re.compile("^validator-3 is suspect"), "bad")
 
 
+def test_the_roster_shows_its_seats_its_lease_and_its_evictions(
+    network: Devnet, page: Page
+) -> None:
+    page.goto(network.urls[0])
+    expect_diagnosis(page, "Healthy", "good")
+    assert network.get(0, "/v1/roster") is None
+    expect(page.locator("#roster")).to_be_hidden()
+
+    # Four validators have no roster, so this answer is made up.
+    eviction = {"view": 7, "leader": 2, "reason": "verdict", "time": 0}
+    roster = {
+        "seats": [0, 1, 3],
+        "lease": 20,
+        "lapsed": True,
+        "standstill_blocks": 4_096,
+        "overdue": "lane",
+    }
+    page.route("**/v1/roster", lambda route: route.fulfill(json=roster | {"evictions": [eviction]}))
+    for words in [
+        "validator-0, validator-1, validator-3",
+        "has lapsed",
+        "4,096 more blocks",
+        "have been left out",
+    ]:
+        expect(page.locator("#seats")).to_contain_text(words)
+    expect(page.locator("#evictions")).to_contain_text(
+        "validator-2A majority found its views too slow."
+    )
+
+
 def test_a_slow_leader_is_named_with_its_share_of_the_waiting(network, page):
     page.goto(network.urls[0])
     expect(page.locator("#leaders")).to_contain_text(re.compile(r"validator-\d.*%.*% *\d+ ms"))

@@ -83,6 +83,7 @@ GETS = {
         "/v1/motions",
         "/v1/obligations",
         "/v1/parties",
+        "/v1/roster",
         "/v1/status",
         "/v1/validators",
     ]

@@ -339,6 +339,7 @@ The letters of these ids name the part that was being tested.
 | [CO22](co22-no-backup-of-an-observer.md) | no copy of a running observer passed `audit --backup` | fixed |
 | [CO30](co30-replayed-qc-of-a-given-up-chain.md) | a liar can stop the chosen chain with a QC of the one that was given up | open |
 | [CO31](co31-a-withheld-child-delays-results.md) | A liar that withholds its block delays the results of the block before it | open |
+| [CO32](co32-a-sudden-leader-lacks-acknowledgements.md) | A leader whose turn comes suddenly lacks acknowledgements | open |
 | [EX1](ex1-failover-behind-a-pooler.md) | after a failover behind a pooler, the export's balances are wrong for good | fixed |
 | [EX2](ex2-dividend-with-a-clearing-house.md) | With a clearing house, `entitlements` takes quadratic time | fixed |
 | [EX3](ex3-statement-left-in-the-pool.md) | SIGTERM can leave a prepared statement in a pooler's session | fixed |

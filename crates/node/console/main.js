@@ -10,7 +10,7 @@ import { showLinks } from "./links.js";
 import { distrustLookup, refreshLookup, showLookup } from "./lookup.js";
 import { recordTurns, showPipeline, showValidators } from "./network.js";
 import { $, html, onSubmit, show } from "./page.js";
-import { showLeaders, showStandings, showTimeouts } from "./standing.js";
+import { showLeaders, showRoster, showStandings, showTimeouts } from "./standing.js";
 import { showVersions } from "./versions.js";
 
 const STATUS_PERIOD_MS = 250;
@@ -23,7 +23,8 @@ const seen = { polls: 0, committedAt: 0 };
 async function poll() {
   const status = await readStatus();
   if (seen.polls % SLOW_EVERY === 0) {
-    [seen.validators, seen.metrics] = await Promise.all([get("v1/validators"), metrics()]);
+    const pages = [get("v1/validators"), get("v1/roster"), metrics()];
+    [seen.validators, seen.roster, seen.metrics] = await Promise.all(pages);
     recordTurns(seen.validators);
     showLinks(seen.validators);
     chart(seen.metrics);
@@ -38,6 +39,7 @@ async function poll() {
   showValidators(seen.validators, status);
   showTimeouts(status, seen.validators);
   showStandings(seen.validators);
+  showRoster(seen.roster, seen.validators);
   showLeaders(seen.validators);
   showVersions(status, seen.validators);
   announce(diagnose({ ...seen, stalledS: (performance.now() - seen.committedAt) / 1000 }));

@@ -1,4 +1,4 @@
-// Why views timed out, who is skipped as leader, who is a suspect, and who leads slowly.
+// Why views timed out, who is skipped as leader, who is a suspect, who has a seat, and who leads slowly.
 
 import { inWords, nameOf } from "./diagnosis.js";
 import { $, count, html, show } from "./page.js";
@@ -15,6 +15,17 @@ const TIMEOUTS = {
 const SKIPS = {
   absent: "The validator is silent or still starting. Deputies lead its views until it is back.",
   missed_turn: "The chain has no block for a view that it was to lead. It waits for a pardon.",
+  verdict: "A majority has complained that its views take too long. It waits for a pardon.",
+};
+const EVICTIONS = {
+  missed_turn: "It missed a turn.",
+  verdict: "A majority found its views too slow.",
+};
+const OVERDUE = {
+  lane: "A lane's batches have been left out.",
+  time: "The chain's time lags.",
+  certificate: "The chain carries no recent state certificate.",
+  verdict: "A majority's complaints are in no block.",
 };
 const SUSPICIONS = {
   malformed: "It sent a message of a shape that the protocol never gives one.",
@@ -29,6 +40,8 @@ const LATE = "Its batches held up votes here, so leaders are told how far this v
 /** The code is the one in the logs and the metrics. */
 const explain = (reasons, code) => html("span", { title: code }, reasons[code] ?? inWords(code));
 
+const inUtc = (time) => new Date(time).toISOString().slice(5, 19).replace("T", " ");
+
 function table(heads, rows, whenEmpty) {
   if (rows.length === 0) return html("p", { class: "quiet" }, whenEmpty);
   const cells = (tag, row) => row.map((cell) => html(tag, {}, cell));
@@ -38,7 +51,7 @@ function table(heads, rows, whenEmpty) {
 
 export function showTimeouts({ given_up }, validators) {
   const rows = given_up.map(({ view, leader, reason, time }) => [
-    new Date(time).toISOString().slice(5, 19).replace("T", " "),
+    inUtc(time),
     count(view),
     nameOf(validators, leader) ?? "not known",
     explain(TIMEOUTS, reason),
@@ -59,6 +72,26 @@ export function showStandings(validators) {
   ];
   const none = "Nobody is skipped as leader, and nobody is a suspect.";
   show($("#standings"), table(["Validator", "Is", "Why"], rows, none));
+}
+
+/** A small network has no roster, and nor has one before protocol 3. */
+export function showRoster(roster, validators) {
+  $("#roster").hidden = !roster;
+  if (!roster) return;
+  const name = (id) => nameOf(validators, id) ?? `validator ${id}`;
+  const warning = (text) => html("span", { "data-level": "warning" }, text);
+  const { seats, lease, lapsed, standstill_blocks, overdue, evictions } = roster;
+  const facts = [
+    ["Seats", seats.map(name).join(", ")],
+    ["Lease", lapsed ? warning("It has lapsed, so all validators lead in rotation.") : `Until view ${count(lease)}.`],
+    ["Turnover", standstill_blocks ? `The seats stand still for ${count(standstill_blocks)} more blocks.` : "The seats pass on as usual."],
+    ["Consent", overdue ? warning(explain(OVERDUE, overdue)) : "This validator finds nothing overdue."],
+  ];
+  const lines = facts.map(([head, fact]) => html("tr", {}, html("th", {}, head), html("td", {}, fact)));
+  show($("#seats"), html("table", {}, lines));
+  const rows = evictions.map((it) => [inUtc(it.time), count(it.view), name(it.leader), explain(EVICTIONS, it.reason)]);
+  const none = "Nobody has been evicted since this validator started.";
+  show($("#evictions"), table(["UTC", "View", "Leader", "Why"], rows, none));
 }
 
 /** The same bounds as those of the alert `TallyrunSlowLeader`. One missed turn is not slowness. */

@@ -29,6 +29,7 @@
 //! | `GET /v1/motions` | `min_height`, `timeout_ms` | a list of the governors' open [`Motion`](crate::Motion)s |
 //! | `GET /v1/assets` | `min_height`, `timeout_ms` | [`CertifiedAssets`](crate::CertifiedAssets) |
 //! | `GET /v1/validators` | | a list of [`ValidatorStatus`] |
+//! | `GET /v1/roster` | | an optional [`RosterStatus`] |
 //! | `GET /v1/declaration` | | an optional [`Envelope`](crate::Envelope): a healthy observer's `declare_protocol`, if the ledger lacks it |
 //! | `GET /v1/keys` | | a list of the identity [`PublicKey`]s whose files the validator can read: its present one and its next |
 //! | `GET /v1/evidence` | | a list of proofs that a validator equivocated |
@@ -336,6 +337,35 @@ pub struct ViewGivenUp {
     pub time: Timestamp,
 }
 
+/// The five validators that take turns to lead, as of the last committed block.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct RosterStatus {
+    /// View `v` belongs to seat `v % 5`.
+    pub seats: Vec<ValidatorId>,
+    /// The last view that belongs to a seat. A majority's consents move it on.
+    pub lease: View,
+    /// Whether the lease has run out, so that all validators lead in rotation.
+    pub lapsed: bool,
+    /// For how many more blocks an eviction keeps the seats from passing on.
+    pub standstill_blocks: u32,
+    /// What this validator finds overdue, if it does not consent: `lane`, `time`, `certificate` or `verdict`.
+    pub overdue: Option<String>,
+    /// The last few that this validator has seen since its start, newest first.
+    pub evictions: Vec<Eviction>,
+}
+
+/// A leader that lost its seat and was benched.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct Eviction {
+    /// That of the block which evicted it.
+    pub view: View,
+    pub leader: ValidatorId,
+    /// `missed_turn` or `verdict`.
+    pub reason: String,
+    /// When the answering validator committed that block, by its own clock.
+    pub time: Timestamp,
+}
+
 /// How one validator looks to another.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct ValidatorStatus {
@@ -348,7 +378,7 @@ pub struct ValidatorStatus {
     pub active: bool,
     /// It has asked for old blocks, and has not voted since.
     pub catching_up: bool,
-    /// Why it is passed over as leader, if it is: `absent` or `missed_turn`.
+    /// Why it is passed over as leader, if it is: `absent`, `missed_turn` or `verdict`.
     pub skipped: Option<String>,
     /// What it lately did that no honest validator does, such as `bad_signature` or `double_vote`.
     pub misbehaviour: Option<String>,

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Aggregate, Batch, Digest, Epoch, Hashed, Height, Identify, Signers, StateCertificate,
+    Aggregate, Batch, Digest, Epoch, Hashed, Height, Identify, Schedule, StateCertificate,
     Statement, Timestamp, Tip, ValidatorId, View, json::Count,
 };
 
@@ -25,25 +25,6 @@ pub struct BlockBody {
     pub schedule: Schedule,
     /// The highest state certificate that the author knew.
     pub certificate: Option<StateCertificate>,
-}
-
-/// All that decides who leads after a block.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Schedule {
-    /// The leaders of the next views, which are already fixed.
-    pub next: [ValidatorId; 2],
-    /// The last validator that got its turn by the rotation, which goes on from there.
-    pub cursor: ValidatorId,
-    /// Zero, except in blocks of release 0.3.0. Nothing reads it, but a block's id covers it.
-    pub passed_over: u16,
-    /// The last proven validator that was put between two that are not. These have a rotation of their own.
-    pub spacer: ValidatorId,
-    /// Those whose last turn gave the chain a block, their own or a deputy's.
-    pub proven: Signers,
-    /// Up to f that have missed a turn, the latest last.
-    pub benched: Vec<ValidatorId>,
-    /// A byte for each seat, and none from protocol 3 on. Like `passed_over`, they are zero and only hashed.
-    pub absences: Vec<u8>,
 }
 
 impl Identify for BlockBody {

@@ -26,6 +26,13 @@ const FIXED_PARTS: u64 = 128;
 /// can delay certificates, and where links are quick, even a short delay lasts many blocks.
 const ALWAYS_UNCERTIFIED: u64 = 3;
 
+/// What the heaviest lanes may have in a prompt block beside no others.
+pub fn fixed_amount(parameters: &Parameters) -> u64 {
+    let parts =
+        FIXED_PARTS * parameters.max_block_work.div_ceil(Parameters::SMALL_BLOCK_WORK).max(1);
+    (parameters.max_uncertified_work / parts).max(BatchBody::MAX_WORK)
+}
+
 /// The limit on the heavy work of one block.
 pub struct HeavyLimit {
     fixed: u64,
@@ -42,10 +49,8 @@ impl HeavyLimit {
     ) -> Self {
         let certified = certificate.map(|certificate| &certificate.checkpoint);
         let (height, work) = certified.map_or((Height(0), 0), |state| (state.height, state.work));
-        let parts =
-            FIXED_PARTS * parameters.max_block_work.div_ceil(Parameters::SMALL_BLOCK_WORK).max(1);
         Self {
-            fixed: (parameters.max_uncertified_work / parts).max(BatchBody::MAX_WORK),
+            fixed: fixed_amount(parameters),
             late_blocks: (parent.height + 1).since(height).saturating_sub(PROMPT_BLOCKS),
             uncertified_work: parent.work.saturating_sub(work),
         }

@@ -30,6 +30,16 @@ pub const PROMPT_BLOCKS: u64 = blocks_in(800);
 pub const PARDON_EVERY_BLOCKS: u64 = blocks_in(204_800);
 /// The leaders' order is drawn anew this often, so that corrupting neighbours in it brings no lasting gain.
 pub const SHUFFLE_EVERY_VIEWS: u64 = blocks_in(204_800);
+/// One seat of the roster passes on after so many blocks.
+pub const TURNOVER_BLOCKS: u64 = blocks_in(2_000);
+/// Each eviction puts that off by so many, up to the second figure. With a quarter as long, liars that conceal
+/// their QCs kept the p99 above 2 s.
+pub const STANDSTILL_BLOCKS: u64 = blocks_in(819_200);
+pub const LONGEST_STANDSTILL_BLOCKS: u64 = 4 * STANDSTILL_BLOCKS;
+/// A consent keeps the seats for so many views after its own. That lets any one of the five renew the lease.
+pub const LEASE_VIEWS: u64 = 12;
+/// A complaint counts for so many views.
+pub const COMPLAINT_VIEWS: u64 = 64;
 
 // What a validator keeps, and for how long.
 

@@ -16,7 +16,7 @@ fn decisions(protocol: u32) -> String {
     let first = genesis_block(&genesis, &old);
     let mut digest = Digest::ZERO;
     let last = play(&old, first.clone(), &mut digest);
-    let schedule = leader_election::carry_over(&last.schedule, &old, &new);
+    let schedule = leader_election::carry_over(&last, &old, &new);
     play(&new, Block::new(BlockBody { schedule, ..(*first).clone() }), &mut digest);
     digest.to_string()
 }
@@ -48,8 +48,9 @@ fn protocols_1_and_2_elect_as_they_were_released() {
 fn from_protocol_3_on_a_schedule_has_no_byte_for_each_seat() {
     let genesis = |protocol| Genesis { protocol, ..development::genesis(4, 0, Timestamp(0)) };
     let [old, new] = [2, 3].map(|protocol| Committee::new(&genesis(protocol)).unwrap());
-    let padded = leader_election::first(&old);
-    let raised = leader_election::carry_over(&padded, &old, &new);
+    let first = genesis_block(&genesis(2), &old);
+    let padded = first.schedule.clone();
+    let raised = leader_election::carry_over(&first, &old, &new);
     assert_eq!([padded.absences.len(), raised.absences.len()], [4, 0]);
     assert!(leader_election::is_well_formed(&new, &raised));
     assert!(!leader_election::is_well_formed(&new, &padded));

@@ -26,6 +26,10 @@ impl Wait {
         Self { since_ms, half_delays: 1, delay_ms: delay_ms as u32 }
     }
 
+    pub(crate) fn until(at_ms: u64) -> Self {
+        Self { since_ms: at_ms, ..Self::default() }
+    }
+
     pub(crate) fn end_ms(self, delay_ms: u64) -> u64 {
         self.since_ms + u64::from(self.half_delays) * delay_ms.min(self.delay_ms.into()) / 2
     }

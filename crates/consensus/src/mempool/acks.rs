@@ -87,6 +87,14 @@ impl Heard {
         }
     }
 
+    /// How many lanes it does not vouch for.
+    pub(crate) fn doubted(&self) -> usize {
+        match self {
+            Self::Whole(acks) => acks.tips.len(),
+            Self::Short { doubted, .. } => doubted.count(),
+        }
+    }
+
     /// The sequence of the tip that it names in this batch's lane. A mark stands for the nearest that fits it.
     pub(crate) fn sequence(&self, near: &Batch) -> Option<u64> {
         match self {

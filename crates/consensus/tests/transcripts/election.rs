@@ -1,13 +1,20 @@
-//! Who leads. These need no validator, only the chain.
+//! Who leads in the rotation. These need no validator, only the chain.
 
 use std::collections::BTreeSet;
 
 use tallyrun_protocol::{
-    Block, BlockBody, Committee, Timestamp, ValidatorId, View, development, leader_election,
-    timing::PARDON_EVERY_BLOCKS, validity::genesis_block,
+    Block, BlockBody, Committee, Genesis, Timestamp, ValidatorId, View, development,
+    leader_election, timing::PARDON_EVERY_BLOCKS, validity::genesis_block,
 };
 
 use crate::stage::altered;
+
+/// A large network has the rotation only up to protocol 2.
+fn genesis(validators: u16) -> Genesis {
+    let genesis = development::genesis(validators, 0, Timestamp(0));
+    let has_roster = usize::from(validators) >= leader_election::LEAST_VALIDATORS;
+    Genesis { protocol: if has_roster { 2 } else { genesis.protocol }, ..genesis }
+}
 
 /// Plays `views` views, and returns the leader of each.
 fn play(
@@ -15,7 +22,7 @@ fn play(
     views: u64,
     mut proposes: impl FnMut(ValidatorId, View) -> bool,
 ) -> Vec<ValidatorId> {
-    let genesis = development::genesis(validators, 0, Timestamp(0));
+    let genesis = genesis(validators);
     let committee = Committee::new(&genesis).unwrap();
     let mut tip = genesis_block(&genesis, &committee);
     let play_view = |view| {
@@ -78,7 +85,7 @@ fn a_benched_validator_gets_a_new_chance_now_and_then() {
 /// Validators of one operator or one region may well have seats next to each other, and die together.
 #[test]
 fn the_turns_of_the_dead_are_shared_evenly_and_the_benched_get_none() {
-    let genesis = development::genesis(100, 0, Timestamp(0));
+    let genesis = genesis(100);
     let committee = Committee::new(&genesis).unwrap();
     let parent = altered(&genesis_block(&genesis, &committee), |block| {
         block.schedule.benched = vec![ValidatorId(99)];

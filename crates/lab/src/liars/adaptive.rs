@@ -4,9 +4,12 @@
 
 mod lateness;
 
-use tallyrun_consensus::{Message, Mischief};
+use tallyrun_consensus::{LeaseMischief, Message, Mischief};
 use tallyrun_node::Outgoing;
-use tallyrun_protocol::{Block, Urgency, ValidatorId, View};
+use tallyrun_protocol::{
+    Block, Urgency, ValidatorId, View,
+    leader_election::{Plea, SEATS},
+};
 
 use super::{Kind, Lie, Rogue, last_moment::LastMoment};
 
@@ -18,6 +21,10 @@ const MARGIN_MS: u64 = 25;
 const STALENESS_MARGIN_MS: u64 = 55;
 /// Sleepers behave until this view at least, and until there is load.
 const FIRST_BETRAYAL: View = View(20);
+/// Under a roster they also wait until the gang has so many seats.
+const SEATS_TO_BETRAY: usize = 3;
+/// Framers complain of every honest seat this often, so that a few honest complaints make a verdict.
+const COMPLAINT_PERIOD: u64 = 16;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Turn {
@@ -62,7 +69,7 @@ impl Lie for Adaptive {
             }
             // Its core would pass a block on to those from whom an accomplice keeps it.
             Message::Proposal(_) => {}
-            Message::Timeout(_) if lies_to_peers => {}
+            Message::Timeout(_) | Message::Waiting(_) if lies_to_peers => {}
             Message::Vote(vote) if rogue.is_by_gang(vote.block) => {
                 let view = vote.view;
                 self.vote_for_gang(rogue, view, honest);
@@ -84,14 +91,20 @@ impl Adaptive {
     }
 
     /// Prepares for a turn that would follow the latest block.
-    fn see(&mut self, rogue: &Rogue) {
+    fn see(&mut self, rogue: &mut Rogue) {
         let block = rogue.latest_block();
         if block.view <= self.seen {
             return;
         }
         self.seen = block.view;
         if matches!(self.kind, Kind::Sleeper | Kind::Worst) && is_time_to_betray(rogue, &block) {
-            self.betrays_until = block.view + 1;
+            let views = if block.schedule.roster.is_some() { 1 + SEATS as u64 } else { 1 };
+            self.betrays_until = block.view + views;
+        }
+        if matches!(self.kind, Kind::Framer | Kind::Worst)
+            && block.view.0.is_multiple_of(COMPLAINT_PERIOD)
+        {
+            frame(rogue, &block);
         }
         let (omits, stale_ms) = match self.turn_in(block.view) {
             Turn::Fair => (Vec::new(), 0),
@@ -101,7 +114,8 @@ impl Adaptive {
             }
             Turn::Picked => (half(rogue, View(1)), 0),
         };
-        self.mischief = Some(Mischief { omits, stale_ms });
+        self.mischief =
+            Some(Mischief { omits, stale_ms, lease: LeaseMischief::Ends, ..Mischief::default() });
     }
 
     fn turn_in(&self, view: View) -> Turn {
@@ -158,7 +172,19 @@ impl Adaptive {
 
 /// The rotation gives the gang a third of the turns whatever it does, so it has nothing to wait for.
 fn is_time_to_betray(rogue: &Rogue, latest: &Block) -> bool {
-    latest.view >= FIRST_BETRAYAL && rogue.sees_load()
+    latest.view >= FIRST_BETRAYAL
+        && rogue.sees_load()
+        && latest.schedule.roster.iter().all(|it| rogue.seats_of_gang(it) >= SEATS_TO_BETRAY)
+}
+
+fn frame(rogue: &mut Rogue, latest: &Block) {
+    let everybody = [&rogue.honest[..], &rogue.accomplices].concat();
+    for leader in latest.schedule.roster.iter().flat_map(|roster| roster.seats) {
+        if rogue.honest.contains(&leader) {
+            let complaint = rogue.backing(Plea::Complaint(leader), latest.view);
+            rogue.tell(&everybody, Message::Complaint { leader, complaint });
+        }
+    }
 }
 
 /// Every other honest validator, and in the next view the rest.

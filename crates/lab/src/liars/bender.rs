@@ -18,7 +18,7 @@ use tallyrun_node::{
 };
 use tallyrun_protocol::{
     BatchBody, Block, Checkpoint, CheckpointProof, Height, PartyId, Qc, Urgency, ValidatorId,
-    api::share::Share, codec, development,
+    api::share::Share, codec, development, leader_election::Plea,
 };
 
 use self::bending::Bending;
@@ -49,7 +49,7 @@ impl Bender {
         let bender = Self::new(means.seed ^ means.genesis.time.0);
         let Self { bending, links, .. } = bender.clone();
         Hooks {
-            messages: Some(Box::new(Liar { rogue: Rogue::new(means), lie: Box::new(bender) })),
+            messages: Some(Box::new(Liar::with(Rogue::new(means), Box::new(bender)))),
             links: Some(Box::new(move |sender| drop(links.set(sender)))),
             before_answer: Some(Box::new(move |answer| bend_answer(&mut bending.lock(), answer))),
             ..Hooks::default()
@@ -143,6 +143,11 @@ fn signed_again(rogue: &Rogue, message: Message) -> Message {
         }
         Message::Vote(vote) => rogue.vote(vote.view, vote.block),
         Message::Timeout(timeout) => rogue.timeout(timeout.view, timeout.high_qc),
+        Message::Complaint { leader, complaint } => Message::Complaint {
+            leader,
+            complaint: rogue.backing(Plea::Complaint(leader), complaint.view),
+        },
+        Message::Consent(consent) => Message::Consent(rogue.backing(Plea::Consent, consent.view)),
         Message::Endorsement(endorsement) => rogue.endorsement(endorsement.checkpoint),
         Message::Batch(batch) if batch.lane == rogue.me => Message::Batch(BatchBody::seal_stating(
             &rogue.committee,

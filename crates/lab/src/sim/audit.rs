@@ -28,6 +28,8 @@ pub(super) struct Signer<'a> {
 struct Signed {
     proposals: BTreeMap<(ValidatorId, Digest), Digest>,
     votes: BTreeMap<ValidatorId, Digest>,
+    /// For each parent, the next two leaders after the first child that got a vote.
+    leaders: BTreeMap<Digest, [ValidatorId; 2]>,
     tally: BTreeMap<Digest, usize>,
     certifiable: Option<Digest>,
     /// Those who endorsed that block before it could be shown to be committed.
@@ -182,6 +184,14 @@ impl Audit {
             block.time <= latest_time.max(parent.time + 1),
             Rules,
             "{id} voted in {view} for a block from the future"
+        );
+
+        let leaders = &mut self.views.entry(view).or_default().leaders;
+        let next = *leaders.entry(parent.id()).or_insert(block.schedule.next);
+        require!(
+            next == block.schedule.next,
+            Rules,
+            "the author of view {view} chose who follows it"
         );
 
         check_synced(signer, view, parent.view)?;

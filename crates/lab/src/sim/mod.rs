@@ -9,6 +9,7 @@ mod custody;
 mod dice;
 mod disk;
 pub mod episode;
+mod exclusion;
 mod executor;
 pub mod forecast;
 mod gang;

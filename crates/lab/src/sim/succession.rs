@@ -71,6 +71,18 @@ impl Succession {
         Self { terms: [Term::new(committee, Timestamp(u64::MAX))].into(), keys }
     }
 
+    /// An epoch is ending at each of these times, and all have the same validators.
+    pub(super) fn renewed_at(&self, dues: impl Iterator<Item = Timestamp>) -> Self {
+        let (mut terms, mut committee) = (Vec::new(), self.terms[0].committee.clone());
+        for due in dues {
+            let record = EpochRecord { epoch: committee.epoch() + 1, ..committee.record().clone() };
+            let next = Arc::new(committee.followed_by(record).expect("the keys are valid"));
+            terms.push(Term::new(std::mem::replace(&mut committee, next), due));
+        }
+        terms.push(Term::new(committee, Timestamp(u64::MAX)));
+        Self { terms: terms.into(), keys: self.keys.clone() }
+    }
+
     /// No epoch has more than its f of the `faulty`, though others of them observe or have left.
     pub(super) fn draw(
         first: Arc<Committee>,

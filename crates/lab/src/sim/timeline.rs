@@ -13,6 +13,8 @@ pub(super) struct Timeline {
     /// When any of them timed out, in which view, and when any asked for batches.
     pub timeouts: Vec<(u64, View)>,
     pub fetches_ms: Vec<u64>,
+    /// For each leader, those of them who have complained of it, and in which view each first did.
+    pub accusers: BTreeMap<ValidatorId, BTreeMap<ValidatorId, View>>,
     /// Each honest validator's view, and how many it has left by a TC.
     places: BTreeMap<ValidatorId, (View, u64)>,
 }
@@ -20,6 +22,7 @@ pub(super) struct Timeline {
 /// The honest validators' stay in one view.
 #[derive(Default)]
 pub(super) struct Stay {
+    pub view: View,
     /// When the first of them entered it, and when the first started its timers.
     pub entered_ms: u64,
     pub started_ms: Option<u64>,
@@ -74,6 +77,9 @@ impl Timeline {
     }
 
     pub(super) fn note_notice(&mut self, now_ms: u64, id: ValidatorId, notice: Notice) {
+        if let Notice::Complained { view, leader } = notice {
+            self.accusers.entry(leader).or_default().entry(id).or_insert(view);
+        }
         if let Notice::TimedOut { view, reason, .. } = notice {
             self.timeouts.push((now_ms, view));
             self.stay(now_ms, view).timeout.get_or_insert((id, reason));
@@ -81,7 +87,11 @@ impl Timeline {
     }
 
     fn stay(&mut self, now_ms: u64, view: View) -> &mut Stay {
-        self.views.entry(view).or_insert_with(|| Stay { entered_ms: now_ms, ..Stay::default() })
+        self.views.entry(view).or_insert_with(|| Stay {
+            view,
+            entered_ms: now_ms,
+            ..Stay::default()
+        })
     }
 }
 

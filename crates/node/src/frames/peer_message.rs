@@ -79,7 +79,12 @@ impl PeerMessage {
                 | MessageKind::FetchEpochs
                 | MessageKind::Epochs
                 | MessageKind::Beat => Dialect::Release0_4,
-                MessageKind::ShortProposal | MessageKind::ShortAcks => Dialect::Release0_5,
+                MessageKind::ShortProposal
+                | MessageKind::ShortAcks
+                | MessageKind::Complaint
+                | MessageKind::Verdict
+                | MessageKind::Consent
+                | MessageKind::Waiting => Dialect::Release0_5,
             },
             Self::SnapshotRequest(_)
             | Self::SnapshotReply(_)

@@ -13,7 +13,10 @@ use tallyrun_protocol::{
     AccountId, Aggregate, AssetId, Batch, BatchBody, Block, BlockBody, Checkpoint, CheckpointProof,
     Committee, Digest, Entry, Envelope, Epoch, EpochChange, EpochRecord, Genesis, Height, Identify,
     PartyId, Qc, Release, Schedule, Signature, StateCertificate, Statement, Timestamp, Tip,
-    Transaction, ValidatorId, View, api::share::Share, bls, codec, development, leader_election,
+    Transaction, ValidatorId, View,
+    api::share::Share,
+    bls, codec, development,
+    leader_election::{self, Backing, Petition, Plea, Verdict},
     validity::genesis_block,
 };
 use tallyrun_state::Seal;
@@ -352,10 +355,35 @@ impl Maker<'_> {
         };
         let (party, time) = (PartyId(0), Timestamp(u64::MAX));
         let share = Share { party, time, part: 0, signature: Signature([0; 64]) };
+        let (leader, plea) = (ValidatorId(0), Plea::Complaint(ValidatorId(0)));
+        let complain = |by: u16| {
+            let key = development::validator_keys(ValidatorId(by)).identity;
+            Backing::sign(self.committee, &key, ValidatorId(by), plea, View(1))
+        };
+        let forged = Backing { view: View(2), ..complain(SENDER) };
+        let verdict =
+            |backings| Message::Verdict(Verdict { leader, complaints: Petition(backings) });
+        let mut majority =
+            Vec::from_iter((0..leader_election::majority(self.committee) as u16).map(complain));
+        majority[0].view = View(2);
+        let lanes = self.committee.validators().take(self.committee.max_faulty());
+        let far = Tip { sequence: u64::MAX, work: u64::MAX, ..Tip::START };
         let software = "0".repeat(self.frame_bytes);
         vec![
             lie("a probe", Message::Probe { nonce: 0 }),
             lie("a beat that declines every turn", Message::Beat { first_turn: View(u64::MAX) }),
+            lie("a forged complaint", Message::Complaint { leader, complaint: forged }),
+            lie("a verdict with one forged complaint", verdict(majority)),
+            lie("a verdict that is a frame full of complaints", verdict(self.fill(forged))),
+            lie("a forged consent", Message::Consent(forged)),
+            lie(
+                "f lanes that wait without end",
+                Message::Waiting(lanes.map(|lane| (lane, far)).collect()),
+            ),
+            lie(
+                "a frame full of lanes that wait",
+                Message::Waiting(self.fill((leader, Tip::START))),
+            ),
             lie(
                 "a request that is a frame full of ranges",
                 Message::FetchBatches(self.fill(range)),

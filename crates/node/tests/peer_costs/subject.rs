@@ -37,7 +37,7 @@ pub(crate) struct Limit {
     pub is_query: bool,
 }
 
-pub(crate) const KINDS: usize = 30;
+pub(crate) const KINDS: usize = 34;
 
 /// A new kind must be given a limit here, and then a worst case in `cases.rs`.
 pub(crate) fn limit(message: &PeerMessage) -> Limit {
@@ -62,6 +62,10 @@ pub(crate) fn limit(message: &PeerMessage) -> Limit {
             Message::Beat { .. } => (23, 0, false),
             Message::ShortProposal(_) => (26, 0, false),
             Message::ShortAcks(_) => (27, 0, false),
+            Message::Complaint { .. } => (32, 0, false),
+            Message::Verdict(_) => (33, 0, false),
+            Message::Consent(_) => (30, 0, false),
+            Message::Waiting(_) => (31, 0, false),
         },
         PeerMessage::SnapshotRequest(snapshots::Request::Offer { .. }) => (15, 0, true),
         PeerMessage::SnapshotRequest(snapshots::Request::Piece(_)) => (16, 0, true),

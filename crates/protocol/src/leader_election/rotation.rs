@@ -10,7 +10,7 @@ use crate::{
 };
 
 /// After this many views without a block everybody leads, whatever chain a validator believes in.
-const HISTORY_LASTS_VIEWS: u64 = 12;
+pub(super) const HISTORY_LASTS_VIEWS: u64 = 12;
 
 pub(super) fn first(committee: &Committee) -> Schedule {
     let next = [1, 2].map(|view| without_history(committee, View(view)));
@@ -128,7 +128,7 @@ pub fn missed(parent: &Block, view: View) -> &[ValidatorId] {
 
 /// Whether the validator has missed a turn since the leader of `view` was fixed. In a small network it can be
 /// due again before the bench takes effect.
-pub fn has_lost_turn(
+pub(super) fn has_lost_turn(
     committee: &Committee,
     parent: &Block,
     view: View,
@@ -166,7 +166,7 @@ pub(super) fn is_well_formed(committee: &Committee, schedule: &Schedule) -> bool
         && next.iter().chain([cursor, spacer]).chain(benched).all(|&id| committee.is_validator(id))
 }
 
-fn without_history(committee: &Committee, view: View) -> ValidatorId {
+pub(super) fn without_history(committee: &Committee, view: View) -> ValidatorId {
     order(committee, view)[(view.0 % committee.size() as u64) as usize]
 }
 

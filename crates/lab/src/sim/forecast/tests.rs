@@ -10,9 +10,9 @@ const RECOVERY_MS: u64 = 5_000;
 const SLOWNESS: u32 = 80;
 
 #[derive(Parser)]
-struct Line {
+pub(super) struct Line {
     #[command(flatten)]
-    args: Args,
+    pub args: Args,
 }
 
 /// The network when the time for a recovery is up, and when the fault ended. No honest validator has time to spare.

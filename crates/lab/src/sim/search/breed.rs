@@ -9,7 +9,7 @@ use rand::{
 };
 use tallyrun_protocol::BatchBody;
 
-use super::catalog::{CATALOG, Kind};
+use super::catalog::{Catalog, Kind};
 use crate::sim::{
     Dice,
     gang::{
@@ -19,19 +19,21 @@ use crate::sim::{
     },
 };
 
-const FIRST_SECONDS: u64 = 4;
 const MOST_SECONDS: u64 = 32;
 const MOST_RULES: usize = 12;
 
 pub(crate) struct Breeder {
     pub dice: Dice,
     pub delta_ms: u64,
+    pub catalog: &'static Catalog,
+    /// How long a strategy lasts at first.
+    pub seconds: u64,
 }
 
 impl Breeder {
     pub(crate) fn strategy(&mut self) -> Strategy {
         let rules = (0..self.dice.random_range(2..=5)).map(|_| self.rule()).collect();
-        Strategy { seconds: FIRST_SECONDS, timing: self.timing(), idle: self.dice.random(), rules }
+        Strategy { seconds: self.seconds, timing: self.timing(), idle: self.dice.random(), rules }
     }
 
     /// A few changes at once, because a trial is dear and most changes make no difference.
@@ -59,8 +61,8 @@ impl Breeder {
 
     fn vary_rule(&mut self, rule: &mut Rule) {
         let kind = match &rule.act {
-            Act::Invent(kind, _) => CATALOG.kind(kind),
-            _ => rule.kind.as_ref().and_then(|kind| CATALOG.kind(kind)),
+            Act::Invent(kind, _) => self.catalog.kind(kind),
+            _ => rule.kind.as_ref().and_then(|kind| self.catalog.kind(kind)),
         };
         match (self.dice.random_range(0..6), &mut rule.act) {
             (0, _) => rule.to = self.audience(),
@@ -130,14 +132,14 @@ impl Breeder {
     /// A kind with more fields has more that can go wrong.
     fn kind(&mut self) -> &'static Kind {
         let weight = |kind: &Kind| kind.fields.iter().map(weight).sum::<u32>().pow(2);
-        CATALOG.kinds.choose_weighted(&mut self.dice, weight).expect("there are messages")
+        self.catalog.kinds.choose_weighted(&mut self.dice, weight).expect("there are messages")
     }
 
     fn kind_or_all(&mut self) -> Option<String> {
         let kind = match self.dice.random_range(0..3) {
             0 => None,
             1 => Some(self.kind()),
-            _ => CATALOG.kinds.choose(&mut self.dice),
+            _ => self.catalog.kinds.choose(&mut self.dice),
         };
         kind.map(|kind| kind.name.into())
     }
@@ -160,7 +162,7 @@ impl Breeder {
     fn when(&mut self) -> When {
         let (mut when, dice) = (When::default(), &mut self.dice);
         if dice.random_ratio(1, 5) {
-            when.from_ms = dice.random_range(0..1_000 * FIRST_SECONDS);
+            when.from_ms = dice.random_range(0..1_000 * self.seconds);
         }
         if dice.random_ratio(1, 8) {
             when.until_ms = Some(when.from_ms + dice.random_range(100..2_000));

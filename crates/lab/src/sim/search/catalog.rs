@@ -4,7 +4,10 @@ use std::{collections::BTreeMap, sync::LazyLock};
 
 use rand::SeedableRng;
 use tallyrun_consensus::{Config, LaneAcks, Message};
-use tallyrun_protocol::{Aggregate, EpochChange, Parameters, StateCertificate, Tip, ValidatorId};
+use tallyrun_protocol::{
+    Aggregate, EpochChange, Parameters, StateCertificate, Tip, ValidatorId, View,
+    leader_election::{self, Backing, LEAST_VALIDATORS, Petition, Plea, Verdict},
+};
 
 use crate::sim::{
     Dice,
@@ -18,7 +21,9 @@ use crate::sim::{
     world::{Load, World},
 };
 
-pub(crate) static CATALOG: LazyLock<Catalog> = LazyLock::new(Catalog::learn);
+/// Only a network with a roster has every kind, and smaller ones should not waste their trials on the others.
+static ROTATION: LazyLock<Catalog> = LazyLock::new(|| Catalog::learn(4));
+static ROSTER: LazyLock<Catalog> = LazyLock::new(|| Catalog::learn(LEAST_VALIDATORS as u16));
 
 pub(crate) struct Catalog {
     pub kinds: Vec<Kind>,
@@ -33,15 +38,25 @@ pub(crate) struct Kind {
 }
 
 impl Catalog {
-    /// Each validator in turn is away for a while, so that timeouts and fetches are seen too.
-    fn learn() -> Self {
-        let parameters = Parameters { horizon_ms: 123_456, ..Parameters::for_validators(4) };
-        let cast = Cast::honest(4, parameters, Config::default());
+    pub(crate) fn of(validators: u16) -> &'static Self {
+        if usize::from(validators) < LEAST_VALIDATORS { &ROTATION } else { &ROSTER }
+    }
+
+    /// Four validators in turn are away for a while, so that timeouts and fetches are seen too.
+    fn learn(validators: u16) -> Self {
+        let parameters =
+            Parameters { horizon_ms: 123_456, ..Parameters::for_validators(validators.into()) };
+        let cast = Cast::honest(validators, parameters, Config::default());
         let idle =
             Strategy { seconds: 0, timing: Timing::Uneven(0), idle: false, rules: Vec::new() };
         let gang = Gang::new(&cast, &idle, 100, &[]);
         let load = Load { gap_ms: 20..=200, bytes: 8..=8 };
-        let mut world = World::new(cast, Network::without_delays(4), load, Dice::seed_from_u64(0));
+        let mut world = World::new(
+            cast,
+            Network::without_delays(validators.into()),
+            load,
+            Dice::seed_from_u64(0),
+        );
         world.gang = Some(gang);
 
         let rare = rare_messages(&world);
@@ -77,7 +92,7 @@ impl Catalog {
 }
 
 /// A quiet run of one epoch has no use for these.
-fn rare_messages(world: &World) -> [Message; 3] {
+fn rare_messages(world: &World) -> Vec<Message> {
     let (checkpoint, cast) = (world.chain.head().checkpoint, &world.cast);
     let signer = ValidatorId(0);
     let signature = cast.keys(signer).voting.sign(&checkpoint.id());
@@ -85,11 +100,20 @@ fn rare_messages(world: &World) -> [Message; 3] {
     let (certificate, next) =
         (StateCertificate { checkpoint, quorum }, cast.committee.record().clone());
     let tips = Vec::from_iter(cast.committee.validators().map(|lane| (lane, Tip::START)));
-    [
+    let waiting = Message::Waiting(tips[..1].to_vec());
+    let mut rare = vec![
         Message::LaneAcks(LaneAcks { vouched: tips.clone(), tips }),
         Message::FetchEpochs { after: next.epoch },
         Message::Epochs(vec![EpochChange { certificate, next }.into()]),
-    ]
+    ];
+    if leader_election::has_roster(&cast.committee) {
+        let (leader, key) = (ValidatorId(1), &cast.keys(signer).identity);
+        let complaint =
+            Backing::sign(&cast.committee, key, signer, Plea::Complaint(leader), View(1));
+        let verdict = Verdict { leader, complaints: Petition(vec![complaint]) };
+        rare.extend([Message::Complaint { leader, complaint }, Message::Verdict(verdict), waiting]);
+    }
+    rare
 }
 
 #[cfg(test)]
@@ -101,7 +125,7 @@ mod tests {
 
     #[test]
     fn every_kind_of_message_is_seen_and_survives_the_way_through_a_tree() {
-        for specimen in &CATALOG.specimens {
+        for specimen in &ROSTER.specimens {
             assert_eq!(Value::of(specimen).decode().as_ref(), Some(specimen));
         }
         // A kind's number with nothing after it ends too early. Any other number is unknown.
@@ -110,6 +134,6 @@ mod tests {
         // Only a real validator's driver makes these of whole messages, and the `bender` tampers with them there.
         let short_forms = [MessageKind::ShortProposal as u8, MessageKind::ShortAcks as u8];
         let exists = |number: &u8| exists(number) && !short_forms.contains(number);
-        assert_eq!(CATALOG.kinds.len(), (0..127).filter(exists).count());
+        assert_eq!(ROSTER.kinds.len(), (0..127).filter(exists).count());
     }
 }

@@ -99,7 +99,12 @@ pub fn run(
     let mut summary = Summary { simulated_ms: 0, nearest: Harm::default() };
     let mut best: Option<(Strategy, f64)> = None;
     for seed in seeds {
-        let mut breeder = Breeder { dice: Dice::seed_from_u64(seed), delta_ms: options.delta_ms };
+        let mut breeder = Breeder {
+            dice: Dice::seed_from_u64(seed),
+            delta_ms: options.delta_ms,
+            catalog: catalog::Catalog::of(arena.validators),
+            seconds: arena.first_seconds(),
+        };
         let varies = seed % SEEDS_PER_SEARCH >= OPENINGS && breeder.dice.random_ratio(7, 8);
         let strategy = match (&options.strategy, &best) {
             (Some(given), _) => given.clone(),

@@ -4,7 +4,7 @@
 use rand::SeedableRng;
 use tallyrun_protocol::{ValidatorId, View, leader_election, timing::CONGESTION_MS};
 
-use super::{Aim, Harm, Options, bounds::BATCH_REACH, catalog::CATALOG, trial::Arena};
+use super::{Aim, Harm, Options, bounds::BATCH_REACH, catalog::Catalog, trial::Arena};
 use crate::sim::{
     Dice,
     cast::{Cast, Role},
@@ -62,7 +62,7 @@ fn assert_breaks(harm: &Harm, aims: &[Aim]) {
 fn unleash(strategy: &Strategy) -> impl Fn(&mut World) {
     move |world| {
         let calm = Strategy { timing: Timing::Even(2), ..strategy.clone() };
-        world.gang = Some(Gang::new(&world.cast, &calm, 5_000, &CATALOG.specimens));
+        world.gang = Some(Gang::new(&world.cast, &calm, 5_000, &Catalog::of(4).specimens));
     }
 }
 

@@ -5,13 +5,15 @@ use rand::{
     seq::{IndexedRandom, SliceRandom},
 };
 use tallyrun_consensus::Config;
-use tallyrun_protocol::{BatchBody, Parameters, View};
+use tallyrun_protocol::{BatchBody, Parameters, View, leader_election::LEAST_VALIDATORS};
 
-use super::{bounds, catalog::CATALOG, harm::Harm};
+use super::{bounds, catalog::Catalog, harm::Harm};
+use crate::liars;
 use crate::sim::{
     Dice,
     cast::{Cast, Part, Role},
     episode::{DRIFT_MS, check_memory, draw_config},
+    exclusion::Exclusion,
     gang::{Gang, strategy::Strategy},
     machine::Pace,
     network::Network,
@@ -58,6 +60,15 @@ impl Arena {
         let &(size, _) = sizes.choose_weighted(dice, |size| size.1).expect("sizes are listed");
         let validators = validators.unwrap_or(size);
         Self { seed, validators, delta_ms, busy: dice.random_ratio(1, 6), congested: seed % 5 == 4 }
+    }
+
+    fn has_roster(&self) -> bool {
+        usize::from(self.validators) >= LEAST_VALIDATORS
+    }
+
+    /// How long a new strategy lasts. Under a roster that must be long enough for a lease to run out.
+    pub(crate) fn first_seconds(&self) -> u64 {
+        if self.has_roster() { 12 } else { 4 }
     }
 
     /// Returns the harm, and how long the trial lasted. An error is a broken promise of safety.
@@ -107,6 +118,9 @@ impl Arena {
         cast.parts.iter_mut().for_each(|part| part.config.max_delay_ms = self.delta_ms);
         let mut suspects = Vec::from_iter(cast.committee.validators());
         suspects.shuffle(dice);
+        if self.has_roster() && dice.random() {
+            liars::line_up_for_seats(&cast.committee, &mut suspects);
+        }
         suspects[..max_faulty as usize].iter().for_each(|&id| cast.corrupt(id, Role::Puppet));
         cast
     }
@@ -121,7 +135,7 @@ impl Arena {
         // Δ includes handling and the sync before a message leaves, and a message comes before a timer
         // that is due.
         let longest_ms = self.delta_ms - HANDLING_MS - Pace::BRISK.sync_ms - 1;
-        let gang = Gang::new(&cast, strategy, longest_ms, &CATALOG.specimens);
+        let gang = Gang::new(&cast, strategy, longest_ms, &Catalog::of(self.validators).specimens);
         let honest = cast.parts.iter().filter(|part| part.role == Role::Honest).map(|part| part.id);
         let witness = Witness::new(cast.committee.quorum(), Timeline::new(honest));
         // The gang carries the messages, so these delays only decide whom a validator asks first.
@@ -131,6 +145,9 @@ impl Arena {
         let delays = vec![Vec::from_iter(cast.parts.iter().map(seeming)); cast.parts.len()];
         let mut world = World::new(cast, Network::new(&delays, 0), load, dice);
         (world.gang, world.witness) = (Some(gang), Some(witness));
+        if self.has_roster() && !self.busy && !self.congested {
+            world.exclusion = Some(Exclusion::new(self.delta_ms));
+        }
         let drift_ms = if world.dice.random() { DRIFT_MS } else { 0 };
         for machine in &mut world.machines {
             machine.skew_ms = world.dice.random_range(-drift_ms..=drift_ms);
@@ -159,6 +176,7 @@ fn start(world: &mut World) -> Checked<View> {
 /// No bound holds while honest validators are cut off from each other, but all promises of safety do.
 fn cut_links(world: &mut World) -> Checked {
     world.witness = None;
+    world.exclusion = None;
     world.tempter = Some(Tempter::new(Dice::seed_from_u64(world.dice.random())));
     for _ in 0..CUTS {
         let percent = world.dice.random_range(0..=100);

@@ -1,0 +1,54 @@
+# The roster
+
+**The decision.** From protocol 3 and 16 validators on, five seats take turns, a majority's complaints evict a slow leader, and the seats then stand still. A lease bounds what liars can do if they hold all five.
+[The rules and the proof](../docs/internals/liveness.md#the-roster) are in the manual.
+
+## The problem
+
+With a third lying, the worst member's p99 was 3 to 8 s for as long as the liars liked ([K20](bugs/k20-slow-results.md)). [Terms](terms.md) and [overlapping views](overlapping-views.md) had both lost. One bad turn makes 0.5 to 2.8 s of envelopes slow, and a p99
+allows one in a hundred. So no rotation that gives liars a third of the turns can do, and nor can one that benches each liar after its first: 33 first turns fall into one rotation. Bad turns must come at a rate that does not depend on how many lie.
+
+## What each part gains
+
+A prototype in the core of 0.4.1 had a switch for each part. These are its figures: the worst member's p99 in seconds, by `forecast --members` among 31 over 120 s, as the range of three seeds.
+
+| Liars | The rotation | Parts | All parts |
+|---|---|---|---|
+| `glutton` | 3.9-6.6 | Five seats without verdicts 4.2-6.5. Verdicts with 15 seats 1.9-3.9. Five seats with verdicts 1.4-2.1 | 1.4-2.1 |
+| `withholder` | 2.5-3.6 | Lasting distrust alone 2.9-3.3. All but that 2.2-2.7 | 1.9-2.2 |
+| `starver` | 1.7-1.8 | Lasting distrust alone 1.5-1.7. No push 1.7-1.9 | 1.5-1.8 |
+
+Since lasting distrust gains nothing against withholders by itself, only epochs with a roster have it.
+
+## What failed in the prototype
+
+- **The first design let five lying seats halt the network.** They missed one turn for a standstill, and then wrote every block quickly and without honest lanes. Among 100 that chance comes about hourly. The lease is the remedy. A guest leader in every eleventh view was
+  tried too, and let all ten concealers in.
+- **Liars can censor while they order every lane.** By stopping the chain's clock they stopped every rescue, for 54 s despite the lease. So the time and the certificate can be overdue too.
+- **Without relays,** liars kept their blocks from honest successors, got those evicted, and wrote 75 to 95% of the blocks.
+- **A standstill of 1,024 blocks** left concealers a p99 of 2.2 to 2.6 s over ten minutes.
+- **Strikes,** by which one author unseats a leader that leaves its lane out, gained 0.2 s against one attack, and honest validators struck each other under loss. They were not built.
+- **A bench that releases nobody** would stay spoiled for hours after a minute's slowdown, which benches five or six honest leaders.
+- **Among four validators** a recovery missed its 5 s in one seed of 300. Below 16, the seats are most of those who may lead, so those networks keep the rotation.
+
+## What failed in the product, before its release
+
+| The attack | What it did | The remedy |
+|---|---|---|
+| A liar declines its turn towards all but its deputy, and then leads slowly | All timed the view against the honest deputy. Among 16, that made 160 evictions of honest leaders in 120 s, and a p99 of 4.0 s | A view is charged to the leader whose turn it is, as a missed turn is |
+| A liar fills its lane, at the seats alone, with batches that lead nowhere | The seats had no room for the true ones: four lapses in 120 s | A signed batch from another peer makes room, and the seats show any fork that they hold |
+| A liar gives the seats its batches unsigned | They would drop the lane, and all others would find it overdue | They let go of what is unsigned, and verify that author's batches from then on |
+| Liars send their complaints to all but the seats, or date them ahead | Others would see a verdict that no leader can carry | A verdict is passed on, and a complaint counts only once its view has come |
+| Liars end epoch after epoch, by replacing their keys | Each began with a new lease and without hindsight | A new lease must be earned by a renewal, and what waits through a whole epoch is overdue |
+| Liars hold old complaints back until the lease has lapsed | Each of their blocks could take the next honest leader's turn | Beyond the lease a verdict takes no turn that is fixed |
+| Five lying seats all let their views fail | They kept the turns for 12 views, and commits paused for 14 s | After five views without a block the rotation has the turn |
+| Liars fail several views at once | The honest leader after them has no acknowledgements | Whoever finds a lane overdue acknowledges it to everybody. Otherwise that is [CO32](bugs/co32-a-sudden-leader-lacks-acknowledgements.md) |
+
+The first two and the last two showed in runs, and the others were found by reading.
+
+Three things in the prototype would have evicted honest leaders. An idle leader waits 200 ms for work, so an idle view gets that much more. In an outage every validator would complain of the leader of the moment, so one that does not hear a quorum does not.
+And with a third silent, views on [small machines](where-the-time-goes.md) took 371 ms, which is over 1.4Δ. Liars who vote only for each other would then have got every honest leader evicted. So the allowance follows the median of the last 15 leaders.
+
+## What it costs
+
+A block carries the consents themselves, as Ed25519 signatures, which are 3.6 KB among 100 in about every fourth block. One sum of BLS signatures would be 100 bytes. But it needs all consents to be of one view, and a search when the sum is bad, so it was not built.
