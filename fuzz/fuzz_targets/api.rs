@@ -16,8 +16,9 @@ use tallyrun_node::{
     config::DelayProfile,
     devnet::{self, Plan},
 };
-use tallyrun_protocol::{api::share::{Exchange, Share}, 
+use tallyrun_protocol::{
     AccountId, AssetId, Entry, Envelope, PartyId, RELEASED_PROTOCOL, Transaction,
+    api::share::{Exchange, Share},
     api::{
         BINARY,
         group::{Group, Offer, Subject},

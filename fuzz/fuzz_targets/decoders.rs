@@ -12,7 +12,10 @@ use tallyrun_protocol::{
     Certified, CertifiedAccount, CertifiedBlock, CertifiedGuard, CertifiedLine, CertifiedPrices,
     CertifiedTurn, Committee, Envelope, Genesis, Notice, Pass, PositionsPage, StateCertificate,
     Timestamp, Transaction,
-    api::{Fate, ListedObligation, Problem, Status, share::{Board, Exchange, Share}},
+    api::{
+        Fate, ListedObligation, Problem, Status,
+        share::{Board, Exchange, Share},
+    },
     codec,
     positions::AccountSet,
 };

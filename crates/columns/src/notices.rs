@@ -22,11 +22,13 @@ struct Part {
     rests: Vec<(Bytes, Option<Bytes>)>,
 }
 
-/// Absent if the page is short, or tells of anything but the ends of instructions that have no date of settlement.
+pub fn is_worth_packing(page: &[CertifiedNotice]) -> bool {
+    page.iter().map(|it| it.notice.endings.len()).sum::<usize>() >= FEWEST_ENDINGS
+        && page.iter().all(|it| it.notice.events.is_empty())
+}
+
+/// Absent if the page tells of anything but the ends of instructions that have no date of settlement.
 pub fn pack(page: &[CertifiedNotice]) -> Option<Vec<u8>> {
-    if page.iter().map(|it| it.notice.endings.len()).sum::<usize>() < FEWEST_ENDINGS {
-        return None;
-    }
     let (mut packed, mut last_proof) = (vec![MARK], None);
     for some in page.chunks(NOTICES_IN_A_PART) {
         let notices = Vec::from_iter(some.iter().map(|it| codec::encode(&it.notice).into()));
@@ -106,9 +108,16 @@ mod tests {
         assert_eq!(unpack(packed.into(), plain.len() - 10), None);
     }
 
+    /// Clients and validators of different releases read each other's columns.
+    #[test]
+    fn the_bytes_of_a_packed_page_never_change() {
+        let digest = Digest::of("page", &pack(&page(2, 128)));
+        assert_eq!(format!("{digest:.16}"), "8e1b2dbff4ed5c47");
+    }
+
     #[test]
     fn a_short_page_is_not_packed_and_one_that_is_not_packed_is_left_as_it_is() {
-        assert_eq!(pack(&page(3, 10)), None);
+        assert!(!is_worth_packing(&page(3, 10)) && is_worth_packing(&page(3, 11)));
         for plain in [page(0, 0), page(3, 10)].map(|page| Bytes::from(codec::encode(&page))) {
             assert_eq!(unpack(plain.clone(), usize::MAX), Some(plain));
         }

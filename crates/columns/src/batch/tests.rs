@@ -91,6 +91,13 @@ fn every_kind_in_the_layout_comes_back_as_it_was() {
     assert_eq!(Columns::of(&mixed()).unwrap().join(), Some(mixed()));
 }
 
+/// Validators of different releases read each other's columns.
+#[test]
+fn the_bytes_of_columns_never_change() {
+    let digest = Digest::of("columns", &[mixed(), serial_ids()].map(|it| Columns::of(&it)));
+    assert_eq!(format!("{digest:.16}"), "58c29eb08ab94e29");
+}
+
 /// Zstandard leaves 39% and 49% of these.
 #[test]
 fn instructions_shrink_to_a_quarter_and_to_under_two_fifths_if_their_ids_are_random() {

@@ -1,7 +1,10 @@
 //! What a member asks about its instructions: which are pending, and how they ended.
 
+use std::sync::Arc;
+
 use axum::response::IntoResponse;
 use serde::Deserialize;
+use tallyrun_columns::notices::{is_worth_packing, pack};
 use tallyrun_protocol::{
     CertifiedNotice, Digest, Height, Notice, Obligation, PartyId,
     api::{Code, NOTICES_PAGE_BYTES, PendingInstruction, PendingSide, Problem, Whose},
@@ -112,9 +115,15 @@ pub(crate) async fn notices(
         }
     }
     shared.answering()?;
-    let may_pack = packed && caller.format == Format::Binary;
-    let packed = may_pack.then(|| tallyrun_columns::notices::pack(&page.items)).flatten();
-    Ok(packed.map_or_else(|| caller.format.reply(&page.items), IntoResponse::into_response))
+    let page = Arc::new(page.items);
+    // Packing takes ten times as long as encoding, and must not use up the time for the member's trades.
+    if packed && caller.format == Format::Binary && is_worth_packing(&page) {
+        let page = page.clone();
+        if let Some(packed) = address.if_time_is_spare(move || pack(&page)).await {
+            return Ok(packed.into_response());
+        }
+    }
+    Ok(caller.format.reply(&*page))
 }
 
 /// Only the first notice of a page is waited for. A later one is none unless it is certified already.

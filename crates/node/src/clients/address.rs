@@ -116,6 +116,17 @@ impl Address {
         result
     }
 
+    /// The same for a job that can be done without. It is dropped if it would have to wait for its address.
+    pub(crate) async fn if_time_is_spare<T: Send + 'static>(
+        &self,
+        job: impl FnOnce() -> Option<T> + Send + 'static,
+    ) -> Option<T> {
+        let place = self.jobs.clone().try_acquire_owned().ok()?;
+        let reading = self.reading.debt().is_none().then(|| self.reading.clone())?;
+        let (result, _place) = spawn_blocking(move || (reading.spend(job), place)).await.ok()?;
+        result
+    }
+
     pub(crate) async fn wait_until_it_may_prove(&self) {
         self.proving.wait_until_solvent().await;
     }
@@ -197,6 +208,14 @@ mod tests {
 
     fn address() -> Address {
         Address::new(Memory::new(1 << 20).share(), NonZeroU64::new(1), &Counter::default())
+    }
+
+    #[tokio::test]
+    async fn a_job_that_can_be_done_without_is_dropped_while_its_address_is_in_debt() {
+        let address = address();
+        assert_eq!(address.if_time_is_spare(|| Some(1)).await, Some(1));
+        address.reading.charge(Duration::from_secs(1));
+        assert_eq!(address.if_time_is_spare(|| Some(2)).await, None);
     }
 
     #[tokio::test]
