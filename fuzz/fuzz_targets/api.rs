@@ -41,6 +41,7 @@ static TARGET: LazyLock<Target> = LazyLock::new(|| {
         accounts: 1_000,
         delays: DelayProfile::None,
         first_port: None,
+        large_blocks: false,
         protocol: RELEASED_PROTOCOL,
     };
     let layout = devnet::lay_out(&tempfile::tempdir().unwrap().keep(), &plan).unwrap();
