@@ -103,7 +103,7 @@ Joining audited proofs into delivery versus payment would also be our own, unaud
 
 | It needs | It used to read | Now |
 |---|---|---|
-| The proof of a recent height | Account 0, with three neighbours | The proven absence of account 2^64-1, which shows no record. Release 0.4.1 answers that too |
+| The proof of a recent height | Account 0, with three neighbours | The proven absence of account 2^32, which shows no record. Release 0.4.1 answers that too |
 | Its own party's id | The list of parties, with their mandates and use of quotas | `/v1/directory`, with names, roles and keys |
 | How far its series has got | `/v1/guards` | The same. A leaf shows three other records, which hold hashes, counts and outcomes, but no amount or reference |
 | Its lost turns, to `recover` | Whole blocks | `/v1/turns`, which gives one turn with its result, and only to the party that signed it |

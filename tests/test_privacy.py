@@ -72,7 +72,7 @@ def plant(desk: Desk) -> dict[str, list]:
     head = desk.client.series(0, "payroll").series.head
     planted = result.proof.checkpoint.time
     eventually(lambda: desk.client.account(0).proof.checkpoint.time > planted + 2_500)
-    ids = [0, 1, account, account + 1, 2**64 - 1, result.height]
+    ids = [0, 1, account, account + 1, 2**32, 2**64 - 1, result.height]
     ids += [it.hex() for it in (envelope.id, ended.id, head)]
     queries = ["", f"height={result.height}", "member=0", "member=1", f"account={account}"]
     return {"ids": ids, "queries": queries}

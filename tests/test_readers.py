@@ -101,7 +101,7 @@ def forward(network: Devnet, path: str, body: bytes = b"") -> tuple[int, bytes]:
 @contextlib.contextmanager
 def cut_off(network: Devnet) -> Iterator[str]:
     """A validator that has the accounts only as they are now, and whose envelopes go nowhere."""
-    paths = [f"/v1/accounts/{account}" for account in (0, 2**64 - 1, ACCOUNT)]
+    paths = [f"/v1/accounts/{account}" for account in (0, 2**32, ACCOUNT)]
     answers = {path: forward(network, path) for path in paths}
     height = min(t.CertifiedAccount.parse(body).height for _, body in answers.values())
 

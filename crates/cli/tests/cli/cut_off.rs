@@ -24,7 +24,7 @@ use tokio::{net::TcpListener, runtime::Runtime};
 use crate::shell::Shell;
 
 /// What a client reads to prove a height.
-const NO_ACCOUNT: &str = "/v1/accounts/18446744073709551615";
+const NO_ACCOUNT: &str = "/v1/accounts/4294967296";
 
 #[derive(Deserialize)]
 struct Params {
