@@ -107,5 +107,5 @@ peer that has taken the least, for the latest heights that it has not failed. Th
 | A rest for a peer that was slow (on paper) | The only source on a slow line would rest too, while the thread had nothing else to do |
 | All tasks at once, on an executor (on paper) | Nothing would wait, but the ways would fetch the same heights side by side, and a thousand gaps would each hold pages in memory |
 
-**Costs.** A block that is wanted by its id is asked of one peer after another, where it was asked of all at once. A turn that changes the task drops the pages that were on their way. Computing again still keeps the thread until it is done,
+**Costs.** The code is no shorter to speak of: 1,904 lines without tests, from 1,906. What the common rules saved went into making every way resumable. A block that is wanted by its id is asked of one peer after another, where it was asked of all at once. A turn that changes the task drops the pages that were on their way. Computing again still keeps the thread until it is done,
 but no peer can draw that out.

@@ -30,6 +30,9 @@ We also tried not to dial a peer whose own attempt was being answered. `handshak
 
 **The scrub** took three or four of the 32 cores in those seconds, and now waits for five. We did not measure that by itself.
 
+With all of that, three runs at 4ca70d4b recovered in **5,143** and 4,920 ms, in 4,353 and 4,440, and in 4,389 and 4,802. The first is a miss. In it the host withheld 68 s of processor time, and in the others 27 and 17.
+They did not alternate with release 0.4.1. So the margin is thin, and [C21](bugs/c21-hundred-recover-late.md) stays open.
+
 What is left is the second of listening, rule 6's two views, and the signatures of the members' backlog, which took 14 cores for a second.
 
 ## Two minutes away
@@ -44,6 +47,10 @@ The first run of `long-absence` answered after 43 s, and was level after 63. Its
 | 54 to 63 | It executes the rest |
 
 A peer's requests shared one queue, in which a request for batches brings megabytes, and one for a piece brings a tenth of one. Sources now give a download as many bytes as the replay beside it.
+
+At 4ca70d4b, which also executes faster, one run fetched one snapshot in 14.7 s. It answered after 19.5 s and was healthy after 30. The worst member's p99 was 1,264 ms, and 1,416 from the return on.
+Its checker followed the chain, by `--set history.retention_mib=100000`. Three seconds were lost on a first offer whose only source sent nothing, and we did not find out why.
+In one run each, side by side, `huge-restart` answered after 1.8 s, and `large-join` after 20.9 s in 8,466 MiB.
 
 | Option | Why not |
 |---|---|
@@ -62,4 +69,11 @@ To begin one deletes the older, which frees its blocks at once.
 
 Counting the deltas made the room for history swing, and validators then fetched from each other what they had just pruned. The recent results had not been counted against filling, and now are.
 
-**A restart of all four** at that rate loaded its state in 0.46 s, replayed 27 blocks, and answered after 2.7 s.
+The last of those changes has run only at a twentieth of the rate, on four cores that other work overloaded:
+
+    tallyrun-lab run scenarios/steady-day.toml --rate 10000 --accounts 50000 --seconds 600 --set history.retention_mib=300 --set history.snapshot_min_mib=2
+
+It **missed** both limits, and those on waits. From the third minute on the folder stayed between 0.93 and 0.98 of its budget, but reached 1.02 once. Memory stood at 447 to 463 MiB from 180 s to 570 s, and rose to 503
+in the last half minute, when waits reached 30 s. The half hour at the full rate has not been run.
+
+**A restart of all four** at 200,000 a second loaded its state in 0.46 s, replayed 27 blocks, and answered after 2.7 s.

@@ -601,7 +601,7 @@ The letters of these ids name the part that was being tested.
 | [U18](u18-liars-share-the-budget-for-history.md) | beside liars that ask for history, a validator may never catch up with a very busy chain | fixed |
 | [U19](u19-pool-of-one.md) | the export stood still behind a pool of one connection | fixed |
 | [U20](u20-blocks-of-failed-views.md) | memory and disk grow with each failed view, until the next commit | open |
-| [U21](u21-folder-outgrows-its-budget.md) | at a very high rate, a data folder outgrows a small retention budget | fixed |
+| [U21](u21-folder-outgrows-its-budget.md) | at a very high rate, a data folder outgrows a small retention budget | open, in part |
 | [U24](u24-restart-beside-a-mute-leader.md) | a restart beside a mute leader can take over 5 s if an epoch ends | open |
 | [X2](x2-several-days-limits-at-once.md) | Several days' limits of a mandate can fall due on one date | fixed |
 | [LI21](li21-present-height-in-a-stall.md) | In a stall, the present height was below a certified one | fixed |

@@ -97,7 +97,9 @@ On paper it cannot be enough: no result is certified before a quorum has replaye
 
 The expected failure plays this with sixteen simulated validators on full cores. The first lane commits after 4.6 s and the last after 6.6, although they neither listen nor replay.
 
+Since then the replay has been cut to the last delta, and handshakes are no longer repeated. [The journal](../recovery-at-speed.md#a-restart-of-all) has the figures.
+
 ## Known issue
 
-If validators have no cores to spare, as when 100 share one machine, commits can take over 5 s to resume after an outage. After a restart of all on 32 cores it took 3.4 to 5.8 s, and grows with what
-they must replay. Give each validator [its cores](../../docs/operate/operating.md). `restart-all` shows it with `--validators 100`. Test: `every_lane_commits_in_time_after_a_restart_of_all_on_full_cores`.
+If validators have no cores to spare, as when 100 share one machine, commits can take over 5 s to resume after an outage. After a restart of all on 32 cores it took 4.4 to 5.1 s.
+Give each validator [its cores](../../docs/operate/operating.md). `restart-all` shows it with `--validators 100`. Test: `every_lane_commits_in_time_after_a_restart_of_all_on_full_cores`.

@@ -6,6 +6,6 @@ State: open
 
 **How it showed.** The [run of release 0.4.0](../separate-machines.md#the-releases-figures), with the seed 1799452201, ended with three validators behind.
 
-**Cause.** Not traced: the records of eleven machines are missing. [U18](u18-liars-share-the-budget-for-history.md)'s budget for history is one candidate.
+**Cause.** Not traced: the records of eleven machines are missing. [U18](u18-liars-share-the-budget-for-history.md)'s budget for history is one candidate, and [a snapshot that waits behind batches](../recovery-at-speed.md#two-minutes-away) is another. Both have been fixed since.
 
 **Test.** None. It has shown only on 100 machines, and has not been run again.
