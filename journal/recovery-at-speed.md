@@ -49,7 +49,7 @@ The first run of `long-absence` answered after 43 s, and was level after 63. Its
 A peer's requests shared one queue, in which a request for batches brings megabytes, and one for a piece brings a tenth of one. Sources now give a download as many bytes as the replay beside it.
 
 At 4ca70d4b, which also executes faster, one run fetched one snapshot in 14.7 s. It answered after 19.5 s and was healthy after 30. The worst member's p99 was 1,264 ms, and 1,416 from the return on.
-Its checker followed the chain, by `--set history.retention_mib=100000`. Three seconds were lost on a first offer whose only source sent nothing, and we did not find out why.
+Its checker followed the chain, by `--set history.retention_mib=100000`. Three seconds were lost on a first download from the one peer that had offered by then. By reading, it was left as soon as others offered, as a liar's would be.
 In one run each, side by side, `huge-restart` answered after 1.8 s, and `large-join` after 20.9 s in 8,466 MiB.
 
 | Option | Why not |
