@@ -21,6 +21,13 @@ about 540,000 matched or 2.65 million plain trades a second, however many cores 
 The last three are what liars get for nothing. They were fractions of a block, or of the uncertified work, and now count in blocks of 8 MiB at most. For all parameters that protocols 1 and 2 allow,
 each formula gives what it gave before. `largest_block.rs` made a block of 79.9 MB with 538,384 endings on four real validators, one of which then filled in its history across it.
 
+Beside ten liars and the largest blocks, `tests/test_large_blocks.py` found these peaks, in MiB and one run each. The large blocks need `--full-size`, and that run had three blocks where it would have six.
+
+| | Export | Java | Python |
+|---|---|---|---|
+| 8 MiB | 318 | 384 | 260 |
+| 16 MiB | 613 | 608 | 443 |
+
 ## The options
 
 | Option | Why not |
