@@ -70,6 +70,7 @@ All other decisions follow, by subject. [The bugs](bugs/README.md) have an index
 | [Windows by time](windows.md) | The work on its way follows the speed of execution, which carries two million a second for ten seconds, but not for a minute. |
 | [Long blocks](long-blocks.md) | What executing two million a second took. |
 | [A national load on real lines](packed-batches.md) | Batches travel compressed, standbys give busy lanes longer, and a steady load is ordered on trust. |
+| [Batches and notices by columns](columns.md) | Each field travels in a column of few bits, which takes a third less than Zstandard. Notices do not name instructions by place. |
 | [A heavy member](heavy-member.md) | Its client spreads a burst over all validators, and their lines send it gently. |
 | [Heavy lanes](heavy-lanes.md) | A block's f heaviest lanes are held to a multiple of the others, which bounds what liars who pay can order. |
 | [Running once](once.md) | The ledger proves that a journal is whole, and knows nothing of files. A record for each message lost. |
@@ -128,6 +129,8 @@ All other decisions follow, by subject. [The bugs](bugs/README.md) have an index
 |---|---|
 | [The links](links.md) | Live traffic goes as QUIC datagrams with parity, so that a lost packet costs no round trip. |
 | [The links' rate](links-rate.md) | Every slowdown is a test, one rate serves the whole line, and XOR replaces Reed-Solomon. |
+| [Frames that grew with the square of the network](short-frames.md) | A peer's release says which frames it knows. Acknowledgements are salted marks, and a proposal names only the lanes that it extends. |
+| [A third copy](third-copy.md) | While every vote is needed, urgent frames are sent once more, after a burst of losses would have ended. |
 | [Full lines](full-lines.md) | Only lost shards are sent again, a full line stays slowed, and admission follows its queue. |
 | [The links under attack](links-under-attack.md) | What a review found: a panic, answers that nobody rationed, and packets charged to the wrong peer. |
 | [The ordering thread's time](ordering-cpu.md) | Fewer wake-ups, writes and batches help, and tuning hardly does. |

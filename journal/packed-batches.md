@@ -10,6 +10,8 @@ One in a hundred packets was dropped at the sender, and copies did the rest.
    The grace follows the median lane's work, which liars' own lanes cannot raise, and is nothing at 40,000 a second.
 3. **A busy line's ordinary lumps are no burst.** The heaviest member's envelopes reach each lane about once a second, and each counted as one. So every leader waited for acknowledgements all the time.
 
+**Since then,** batches travel [by columns](columns.md), and Zstandard serves only where those cannot.
+
 ## Each part by itself
 
 `national --accounts 1000000 --seconds 25` on 100 machines of 8 cores in five sites, without LTO, one run each. Times are in ms. All was certified each time. The machine that replays the chain was stopped too early,
