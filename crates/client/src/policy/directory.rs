@@ -17,7 +17,7 @@ use super::{
     burden::{self, Burden},
     gathering::Gathering,
     pace::{Ordered, Pace},
-    rounds::{Grounds, Rounds},
+    rounds::Rounds,
     standing::{Fault, Standing},
     wariness::Wariness,
     watch::Watch,
@@ -160,9 +160,6 @@ impl Directory {
         tracing::info!(validator, ?fault, for_ms, "avoiding a validator");
         if fault == Fault::Overtaken {
             self.wariness.note_sitting(for_ms, now);
-            if asked >= self.records[validator].lost_before {
-                self.take_envelopes_from(validator, Grounds::Result, now);
-            }
             self.sort();
         }
     }
@@ -283,22 +280,18 @@ impl Directory {
         if is_news && self.records[rescuer].standing.speak(validators, now) {
             self.records[lead.validator].standing.accuse(rescuer, now);
             self.wariness.note_word(now);
-            self.take_envelopes_from(lead.validator, Grounds::Word, now);
+            // A lane keeps its order, so if the chain has left out one envelope, it has left out the later ones too.
+            let record = &mut self.records[lead.validator];
+            if self.rounds.pay_for_move(record.envelopes) {
+                record.lost_before = now + 1;
+                self.lead_was_passed = true;
+            }
         }
     }
 
     /// The best lead for what is taken from this one. If its word is true it is at work, and if not, nothing is lost.
     pub(super) fn accuser_of(&self, lead: &Attempt) -> Option<usize> {
         self.records[lead.validator].standing.accuser_since(lead.began)
-    }
-
-    /// A lane keeps its order, so if the chain has left out one envelope, it has left out the later ones too.
-    fn take_envelopes_from(&mut self, lead: usize, grounds: Grounds, now: u64) {
-        let record = &mut self.records[lead];
-        if self.rounds.pay_for_move(grounds, record.envelopes) {
-            record.lost_before = now + 1;
-            self.lead_was_passed = true;
-        }
     }
 
     /// Whether the lead has had a much younger envelope ordered before this one. An honest lane keeps its order.
@@ -312,6 +305,12 @@ impl Directory {
         let Attempt { validator, began, .. } = *lead;
         let has_died = self.is_silent(validator) && self.accuser_of(lead).is_none();
         self.blame(validator, if has_died { Fault::Failed } else { Fault::Overtaken }, began, now);
+    }
+
+    /// The lead has kept a result to itself. Standbys cover for that unless they lie too, so one is not enough.
+    pub(super) fn note_withheld(&mut self, lead: &Attempt, now: u64) {
+        self.blame(lead.validator, Fault::Slow, lead.began, now);
+        self.wariness.alert(now);
     }
 
     /// A result shows that the lead did not sit on an envelope which these standbys claim to have rescued.

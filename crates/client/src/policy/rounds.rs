@@ -14,13 +14,6 @@ const MOST_MOVES: u64 = 5;
 /// A rescue takes about this much longer than an envelope that needs none.
 const PASSED_MS: u64 = 1_000;
 
-/// Why a lead's envelopes are taken from it. False words must leave something for when a result shows the lie.
-#[derive(Clone, Copy)]
-pub(super) enum Grounds {
-    Word,
-    Result,
-}
-
 #[derive(Default)]
 pub(super) struct Rounds {
     for_late: Budget,
@@ -28,8 +21,7 @@ pub(super) struct Rounds {
     /// were passed have a budget of their own. It must end too: on full lines some lanes always pass others.
     for_passed: Budget,
     /// The same for taking all its envelopes from a lead at once.
-    for_words: Budget,
-    for_convictions: Budget,
+    for_moves: Budget,
     /// When a late envelope last had a round.
     last: u64,
     /// When the youngest envelope that has a result was sent.
@@ -59,12 +51,7 @@ impl Rounds {
 
     pub(super) fn count_result(&mut self, sent: u64) {
         self.youngest_result = self.youngest_result.max(sent);
-        for budget in [
-            &mut self.for_late,
-            &mut self.for_passed,
-            &mut self.for_words,
-            &mut self.for_convictions,
-        ] {
+        for budget in [&mut self.for_late, &mut self.for_passed, &mut self.for_moves] {
             budget.owed_results = budget.owed_results.saturating_sub(1);
         }
     }
@@ -79,15 +66,11 @@ impl Rounds {
     }
 
     /// Whether a lead's envelopes can all be given to another.
-    pub(super) fn pay_for_move(&mut self, grounds: Grounds, envelopes: u64) -> bool {
-        let budget = match grounds {
-            Grounds::Word => &mut self.for_words,
-            Grounds::Result => &mut self.for_convictions,
-        };
+    pub(super) fn pay_for_move(&mut self, envelopes: u64) -> bool {
         let price = envelopes * RESULTS_PER_ROUND;
-        let pays = budget.owed_results + price <= MOST_MOVES * price;
+        let pays = self.for_moves.owed_results + price <= MOST_MOVES * price;
         if pays {
-            budget.owed_results += price;
+            self.for_moves.owed_results += price;
         }
         pays
     }

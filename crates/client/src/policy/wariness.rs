@@ -9,7 +9,7 @@ use super::standing::{MEMORY_MS, PAUSE_MS};
 /// For each place after the home: the percentage of the validators, nearest first, that it is drawn from. The
 /// last holds for the rest, and is the least of which half are surely honest.
 const REACH_PERCENT: [usize; 6] = [15, 15, 15, 35, 50, 67];
-/// For this long after a lead has sat, envelopes get all their standbys, since the next lead may be no better.
+/// For this long after a lead has sat or has withheld a result, envelopes get all their standbys, since the next lead may be no better.
 const ALERT_MS: u64 = 30_000;
 
 #[derive(Default)]
@@ -30,6 +30,10 @@ impl Wariness {
     /// A lead has sat on an envelope, and is avoided for so long.
     pub(super) fn note_sitting(&mut self, for_ms: u64, now: u64) {
         self.until = self.until.max(now + for_ms + MEMORY_MS);
+        self.alert(now);
+    }
+
+    pub(super) fn alert(&mut self, now: u64) {
         self.alert_until = now + ALERT_MS;
     }
 
