@@ -65,6 +65,7 @@ All other decisions follow, by subject. [The bugs](bugs/README.md) have an index
 | [Recovery from bad lines](recovery-from-bad-lines.md) | A pause, a window or a rate that was learnt in a fault must not outlast it. |
 | [Standbys](standbys.md) | A few validators hold each envelope, and admit it if the chain passes it by. |
 | [A window, a watch and a lottery](client-window.md) | A client sends little to whoever refuses, pings only its leads, and draws its standbys from all validators. |
+| [One lead, and one hold](one-lead.md) | One standby's word moves all that a lead has, so a stream needs one hold, and a client keeps the lead that it adopts. |
 | [Passes](passes.md) | A request shows who is asking, by a signature on the validator's URL, so a copy cannot pass for the original. |
 | [Quotas](quotas.md) | What a party can cost is bounded by rules of the ledger, which the governors can change. |
 | [Windows by time](windows.md) | The work on its way follows the speed of execution, which carries two million a second for ten seconds, but not for a minute. |

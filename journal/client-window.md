@@ -6,6 +6,8 @@ power, and liars could be all the validators that it ever asked. This page has o
 Liars are the reason that each answer is smaller than the obvious one. Whatever makes a client hold back can be faked, and a client that
 holds back has no standbys just when it needs them.
 
+**Since then,** the lottery of leads and their counted trust have given way to [one adopted lead](one-lead.md).
+
 ## A window at each validator
 
 **The problem.** In `narrow-uplink` the members share their validator's line. When the home refused, each waiting envelope went to one

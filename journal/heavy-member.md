@@ -5,6 +5,8 @@ It waited 7.3 s, and so did the small members.
 
 **The answer.** Its client spreads the burst over all validators, their lines send it gently, and meanwhile leaders order only what has been acknowledged.
 
+**Since then,** it spreads [by the chain's rate](one-lead.md#a-heavy-member).
+
 ## Spreading or relaying
 
 [A model](../experiments/heavy-member/model.py) gives the seconds of the busiest uplink for one second of the load.

@@ -11,7 +11,7 @@ three near *standbys*. A standby only holds the envelope, and admits it to its o
 The judgement thus moves from the client, which sees only results, to validators, which see every proposal. This arrived
 in f7268ed, and [the architecture](../crates/admission/README.md#standbys) has the rule.
 
-**Since then,** standbys are [drawn from all validators](client-window.md#standbys-that-cannot-all-be-liars), and no longer from the near ones.
+**Since then,** standbys are [drawn from all validators](client-window.md#standbys-that-cannot-all-be-liars), and no longer from the near ones. A stream has [only one](one-lead.md), and leads are judged as that page says.
 
 ## The options
 

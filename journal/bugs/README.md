@@ -636,7 +636,7 @@ The letters of these ids name the part that was being tested.
 | [LI32](li32-patience-reset-by-an-offer.md) | A liar that offered now and then kept a slow download of a snapshot from ever ending | fixed |
 | [LI24](li24-dripped-recent-results.md) | A liar that alone holds recent results can keep the filling of gaps to itself | fixed |
 | [LI25](li25-sole-holder-with-many-holes.md) | History with over 16 holes, which only one peer holds, is filled in by the hour | fixed |
-| [RE26](re26-lead-that-is-cut-off-after-a-power-cut.md) | After a power cut, a call whose lead is cut off can take just over 5 s | open in part |
+| [RE26](re26-lead-that-is-cut-off-after-a-power-cut.md) | After a power cut, a call whose lead is cut off can take just over 5 s | fixed |
 | [O42](o42-timed-call-of-a-stopped-member.md) | The check from outside timed calls that a quota rightly refused | fixed |
 | [O43](o43-a-plant-without-a-request.md) | One of the check's planted faults could change nothing | fixed |
 | [W1](w1-dividend-to-the-wrong-side.md) | A dividend went to the wrong side of a trade | fixed |
@@ -647,5 +647,6 @@ The letters of these ids name the part that was being tested.
 | [O46](o46-a-new-client-meets-a-fault.md) | The check from outside timed clients that could not yet confirm the epoch | fixed |
 | [O47](o47-a-true-refusal-of-a-stopped-payer.md) | The check from outside blamed a client for a true refusal of a payer that had just been stopped | fixed |
 | [W7 to W9](w7-console-says-what-is-not-so.md) | The console said what was not so | fixed |
+| [W11](w11-an-envelope-left-with-liars.md) | Beside sitters, an envelope was left with liars until it expired | fixed |
 | [W12](w12-a-slewed-clock-slows-links.md) | A clock that was being slewed slowed its validator's links | fixed |
 | [W14 to W16](w14-operators-are-misled.md) | A container did not return after a boot, `/metrics` had the wrong format, and errors of the disk named the wrong remedy | fixed |

@@ -1,6 +1,6 @@
 # RE26: after a power cut, a call whose lead is cut off can take just over 5 s
 
-State: open in part
+State: fixed
 
 **Who found it.** The check from outside, in `witness -n 10` with the seed 528400993.
 
@@ -9,10 +9,8 @@ State: open in part
 **Cause,** inferred from the code and those times. A validator that was cut off took the envelopes as their lead. The standbys of the rounds at 0 and 2 s were still starting, and refused.
 The second round adds no lead, so the next offer came at 4 s, and met a view that timed out.
 
-**What is mended.** A standby that refuses with `catching_up` or `no_quorum` is replaced a block's time later, and again until the envelope has its standbys. Each replacement is paid for like a round, so an outage brings no storm of holds.
-One that refuses for an overload is still not replaced. A second lead in the second round was the other remedy, but it would have been refused by the same validators, and tried only once.
+**The first remedy** replaced a standby that refused with `catching_up` or `no_quorum`. With the seed 492793450 two calls still took 5.4 and 5.6 s, since a standby that is found in time still waits for a block that leaves the envelope out.
 
-**What is left.** With the seed 492793450, on cores that were 43% busy, two calls still took 5.4 and 5.6 s, where earlier runs had 18 and 3 late ones. The validators themselves took 4.6 to 5.0 s to recover, and a block 1.2 s to be certified.
-By those times, a standby that is found in time still waits for a block that leaves the envelope out. A second lead would not, if it were sought again until one takes it. That has not been tried.
+**Fix.** If a standby of an envelope was down, was starting or saw no chain, the envelope seeks a second lead from its round at 2 s on, every 100 ms and until one takes it. That round is paid for, so an outage brings no storm of copies. The first remedy is gone.
 
-**Tests.** The client's transcript `refusals.txt` has what is mended. The rest shows only in `witness -n 10` of the check from outside, which CI does not run.
+**Tests.** The client's transcript `refusals.txt` has the rule. `witness -n 10` of the check from outside, with that seed, was clean in two runs on busy cores. CI does not run it.
