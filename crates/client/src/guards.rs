@@ -65,7 +65,7 @@ impl Client {
     /// one that led to `head`.
     ///
     /// To walk back from the head, begin at the series' height. The first turn of each block names the
-    /// height of the [turn before](EnvelopeResult::previous_turn).
+    /// height of the [turn before](tallyrun_protocol::EnvelopeResult::previous_turn).
     pub async fn turns_at(
         &self,
         party: PartyId,
