@@ -203,9 +203,7 @@ def false_pages(chain: LargestBlocks) -> dict[str, bytes]:
     numbers = bytes(34) + encode(700_000, U64) + bytes(700_001)
     blocks = {
         "tiny-transactions": t.CertifiedBlock(claims, (), (junk,) * count, true.proof),
-        "empty-notices": t.CertifiedBlock(
-            (), (bytes(4),) * MAX_NOTICE_ITEMS, (), true.proof
-        ),
+        "empty-notices": t.CertifiedBlock((), (bytes(4),) * MAX_NOTICE_ITEMS, (), true.proof),
         "created-ids": t.CertifiedBlock((numbers,) * (room // len(numbers)), (), (), true.proof),
     }
     stalls = {f"stall-{nth}": Unfinished(room) for nth in range(4)}
