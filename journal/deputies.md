@@ -3,7 +3,7 @@
 **The problem.** When a third of the validators died, the worst second had a p99 of 2.7 to 3.0 s, where 2 s are promised. The election follows from a block that is older than the crash, so each dead leader cost a round of
 timeouts until eight blocks had called it absent.
 
-**The answer.** [The first of a view's line who is not away leads it](../docs/internals/liveness.md#deputies). No rule of safety changes, since none asks who wrote a block. The lists of the absent, the limit on skips in a rotation,
+**The answer.** [The first of a view's line who is not away leads it](../crates/consensus/README.md#deputies). No rule of safety changes, since none asks who wrote a block. The lists of the absent, the limit on skips in a rotation,
 the excuse for late starters and the timeout `leader_silent` are gone. Their bytes stay in a block as zeros, because its id covers them.
 
 ## What it gains

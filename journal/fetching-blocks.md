@@ -3,7 +3,7 @@
 **The problem.** Two walks solved one task, in five files of the core. Three guesses at whether the quorum was waiting decided how fast a validator caught up, and one that nobody waited for took about 90 blocks a second
 ([K6](bugs/k6-laggard.md)).
 
-**The answer.** `BlockFetch` decides what to ask for and when, and `Walk` takes a chain by hash, from the closing block of an epoch or from a block with a QC. [The protocol](../docs/internals/blocks.md#catching-up) has the rules.
+**The answer.** `BlockFetch` decides what to ask for and when, and `Walk` takes a chain by hash, from the closing block of an epoch or from a block with a QC. [The protocol](../crates/consensus/README.md#catching-up) has the rules.
 
 ## The roofline
 

@@ -9,7 +9,7 @@ leader alone, and then every voter must fetch it in the middle of the view.
 fall back on acknowledgements when voters complain.
 
 **Since then,** the setting `tips`, which chose between the two, is gone. The fallback used to apply to all lanes at
-once, and now applies [only to the lane that was late](../docs/internals/liveness.md#3-what-one-lane-can-cost-the-others-is-bounded);
+once, and now applies [only to the lane that was late](../crates/consensus/README.md#3-what-one-lane-can-cost-the-others-is-bounded);
 [liveness](liveness.md#what-was-deleted) says why.
 
 ## In the simulator

@@ -8,7 +8,7 @@ at half delays, where we wanted 10, and one run of `crash-third` had a gap of 3.
 that followed a failed view led twice in a row.
 
 **Since then,** all of this is gone. Liars who had read the code got 74% of the blocks under it. [Liveness](liveness.md)
-tells how, and [the protocol](../docs/internals/liveness.md#2-leaders-follow-from-committed-facts) has the rotation that replaced
+tells how, and [the protocol](../docs/internals/liveness.md#leaders-follow-from-committed-facts) has the rotation that replaced
 it.
 
 In that design each block's author wrote down whom it *doubted*, that is, whom it thought to be failing, and the chain

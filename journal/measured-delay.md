@@ -3,7 +3,7 @@
 **The problem.** Δ grew with failed views. While an honest validator is away, liars can fail every view, and each rule for shrinking Δ again could be used up. The next commit then took a minute
 ([C35](bugs/c35-brief-returns.md)).
 
-**The answer.** [Δ follows the round trip to the validator that completes a quorum](../docs/internals/liveness.md#timers). It has no memory, so the count of returns and the floor by the last eight rounds are gone.
+**The answer.** [Δ follows the round trip to the validator that completes a quorum](../crates/consensus/README.md#timers). It has no memory, so the count of returns and the floor by the last eight rounds are gone.
 
 | Option | Outcome |
 |---|---|

@@ -3,7 +3,7 @@
 **The problem.** At 40,000 transactions a second a validator took a quarter of a core, of which ordering had two fifths. So a hundred validators overloaded one machine.
 
 **The answer.** The thread's profile is flat. It pays for each wake-up, write, packet and batch, and mostly in cache misses, so fewer of them help and tuning hardly does.
-These changes took it to two thirds. With [deputies](../docs/internals/liveness.md#deputies) and on a slower machine it takes three quarters. **The aim was a half, and is missed.**
+These changes took it to two thirds. With [deputies](../crates/consensus/README.md#deputies) and on a slower machine it takes three quarters. **The aim was a half, and is missed.**
 
 ## How it was measured
 

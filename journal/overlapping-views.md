@@ -62,7 +62,7 @@ summary, and did not build it. The row `GIVE=1` bounds what it could gain, at 10
 
 - **A result needs a quorum that has executed the block,** and not f+1 that hold it. Liars can make up the f+1 with one honest voter. The others must then fetch before they endorse, so the round trip only moves.
 - **A voter would not know what to execute** until the QC has formed, and two QCs of one view can have different prefixes. Whenever the prefix is short, [executing ahead](executing-ahead.md) loses its message delay.
-- **Any lane can cut off those behind it.** A leader cannot tell which lanes are withheld. If a third are, a prefix holds two lanes on average, until [distrust](../docs/internals/liveness.md#3-what-one-lane-can-cost-the-others-is-bounded) has found them, as it must today.
+- **Any lane can cut off those behind it.** A leader cannot tell which lanes are withheld. If a third are, a prefix holds two lanes on average, until [distrust](../crates/consensus/README.md#3-what-one-lane-can-cost-the-others-is-bounded) has found them, as it must today.
 - **The longest stalls are the liars' own views,** which a mute leader fails under any rule.
 
 Its real gain would be elsewhere. A view would need no time for fetching, so a slow leader could use 3Δ and not 5.5Δ. That takes a new format of votes and QCs, and new rules 2, 3 and 5, and slow leaders would still add up.

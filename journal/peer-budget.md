@@ -8,7 +8,7 @@ way in, since it was charged only after it had been decoded. The links kept a bu
 
 The class is work that is charged to nobody, under a bound that another rule lifts. The simulator could not find it, because nothing took time there.
 
-**The decision.** [The protocol](../docs/internals/liveness.md#4-budgets-throttle-and-never-cost-a-vote) has the rules. In short:
+**The decision.** [The protocol](../crates/consensus/README.md#4-budgets-throttle-and-never-cost-a-vote) has the rules. In short:
 
 - A peer has one account of measured time, for its packets, its frames and the pairings that it causes in vain.
 - A pairing that teaches the validator something is nobody's to pay. Any other is charged to the sender of what was false, also when it is done later.

@@ -46,7 +46,7 @@ These are forecasts of the worst member's p99, in ms, for 100 validators and one
   terms would soften that, but the last row shows that they gain little or lose.
 - **It moves the bad seconds, and does not remove them.** The p99 holds over half an hour, but not over a minute in which two liars' terms end.
 - **Liars can end honest terms.** One honest complaint and f liars depose a leader, so every debt must be payable whatever the liars
-  do. The rotation has [a derivation](../docs/internals/liveness.md#1-while-messages-are-timely-an-honest-leaders-turn-cannot-be-made-to-fail) of that. Here 5Δ is
+  do. The rotation has [a derivation](../crates/consensus/README.md#1-while-messages-are-timely-an-honest-leaders-turn-cannot-be-made-to-fail) of that. Here 5Δ is
   only measured, and `bad-signer` at once found a debt that could not be paid. We expect more of that kind.
 - **It is no smaller.** The election shrinks from 203 lines to about 60, but the two crates gain 510 lines and lose 386. Validators send 9% more packets.
 - **Slow leaders can be seen.** Each [leader's share of the waiting](../docs/operate/operating.md#slow-leaders) is shown, and the governors can expel one.

@@ -9,7 +9,7 @@ lying.
 became *cautious*, and ordered in every lane only what voters had acknowledged. It took four corrections to make that
 work, and then the forecasts against liars were between 1.4 and 2.4 s.
 
-**Since then,** caution is gone. Only [the lane that was late](../docs/internals/liveness.md#3-what-one-lane-can-cost-the-others-is-bounded) waits
+**Since then,** caution is gone. Only [the lane that was late](../crates/consensus/README.md#3-what-one-lane-can-cost-the-others-is-bounded) waits
 for acknowledgements, and [standbys](standbys.md) look after a liar's members. *Shunning*, which dropped all messages of
 a peer that had sent something invalid, is gone too. [Liveness](liveness.md#what-was-deleted) says why.
 

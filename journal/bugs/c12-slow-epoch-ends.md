@@ -10,7 +10,7 @@ quorum needs it. The others then wait out their longest timers.
 **Fix.** A view that can no longer succeed [is now left at once](c21-hundred-recover-late.md), which takes those 9 seeds of 3,000 to 3.
 It cannot help while a liar is heard but withholds its vote. Two more rules do, and neither touches a rule of safety.
 
-1. [The leader knows first](../../docs/internals/liveness.md#1-while-messages-are-timely-an-honest-leaders-turn-cannot-be-made-to-fail) that no more votes will come, since every honest voter either votes or asks it for batches.
+1. [The leader knows first](../../crates/consensus/README.md#1-while-messages-are-timely-an-honest-leaders-turn-cannot-be-made-to-fail) that no more votes will come, since every honest voter either votes or asks it for batches.
    It now gives up after 2.5Δ, where all waited 7.5Δ, and its voters follow.
 2. Nobody proposes early on a view that follows a failed one and has a timeout already. To replace that block took the next leader 2Δ.
 

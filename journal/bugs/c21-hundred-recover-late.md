@@ -26,7 +26,7 @@ The logs of both commits show views that are lost for nothing, and the simulated
 2. A validator that starts later than the others sits out later views too. If it leads one, it times out in it at once, but the others still waited half a second for its block.
 3. With f down, one timeout leaves too few voters, but the others waited for their longest timer, of up to 1.8 s.
 
-**Fix.** Nobody counts as silent until a quorum has been heard for 3Δ, and a view is left at once in the other two cases. [The argument](../../docs/internals/liveness.md#1-while-messages-are-timely-an-honest-leaders-turn-cannot-be-made-to-fail)
+**Fix.** Nobody counts as silent until a quorum has been heard for 3Δ, and a view is left at once in the other two cases. [The argument](../../crates/consensus/README.md#1-while-messages-are-timely-an-honest-leaders-turn-cannot-be-made-to-fail)
 that no honest turn fails by this is on the protocol's page. A timeout is always safe, so no rule of safety has changed.
 The 34 validators then recovered from the partition in 3,318 ms, and from the restarts in 4,259 and 4,920, again in single runs.
 

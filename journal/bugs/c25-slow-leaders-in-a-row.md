@@ -9,7 +9,7 @@ Nothing was lost and no answer was wrong.
 [owes from the outage](c24-turn-owed-after-healing.md).
 
 **What was tried.** C12's rules shorten the honest leaders' views that fail, and left 4 of those 5 seeds. They cannot shorten a liar's. A voter does not know whether another is still fetching batches, and if voters said so, liars would too.
-Shorter views need blocks that order only what a quorum has acknowledged, which would [cost every result a message delay](../../docs/internals/liveness.md#3-what-one-lane-can-cost-the-others-is-bounded). We have not built that.
+Shorter views need blocks that order only what a quorum has acknowledged, which would [cost every result a message delay](../../crates/consensus/README.md#3-what-one-lane-can-cost-the-others-is-bounded). We have not built that.
 
 **Tests.** `sim-slow-leaders`, in `.ci/seeds`, is expected to fail.
 

@@ -18,4 +18,4 @@ like a liar on a slow network, so every rule that we found for the one helps the
 **Tests.** `timers_are_short_again_however_often_the_validator_had_been_back_for_a_moment`, in `crates/node/tests/cluster`, was an expected failure. It waited for the liar to drive Δ to 15 s by timing out, which can no longer
 be done. So its liar now also seems 60 s away, which gives 15 s while the honest validator is silent and the whole stretch while it is heard. It runs both ways.
 
-**Cost.** Liars that seem near can keep Δ at what the middle honest validator needs. [The protocol](../../docs/internals/liveness.md#timers) states that limit.
+**Cost.** Liars that seem near can keep Δ at what the middle honest validator needs. [The protocol](../../crates/consensus/README.md#timers) states that limit.

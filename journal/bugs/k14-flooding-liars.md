@@ -16,7 +16,7 @@ And 100 validators on one machine did not withstand 33 that sent false certifica
 
 False certifiers cost time in another way. Each is a suspect, whose turn fails, and seven in a row took 2.2 s. And the search for their bad votes was charged to them, so on a slow machine they were heard late too.
 
-**Fix.** [The protocol](../../docs/internals/liveness.md#4-budgets-throttle-and-never-cost-a-vote) has the rules.
+**Fix.** [The protocol](../../crates/consensus/README.md#4-budgets-throttle-and-never-cost-a-vote) has the rules.
 
 - A peer that sends junk is cut off, and so is a suspect that costs far more than others. Its socket stays open and unread, so the system drops the rest of the flood.
 - The budget is two thirds of the time in which the thread does not wait for a core.

@@ -9,7 +9,7 @@ After five minutes away it took 22 s on the simulated clock.
 and the tip's batches were not sought until the older ones were nearly all there. And a result is certified only once a quorum has executed it, which takes all the batches.
 In `laggard` of [the check from outside](../outside-check.md), the 570 missing blocks were there after about 2.5 s, and their batches took 6 s more, at a round trip for every 32 blocks. Execution kept up with them.
 
-**First fix.** After a failed view a validator [fetches the blocks first, and votes on the tip](../../docs/internals/blocks.md#catching-up). The rules of safety are as they were: it holds every block, and syncs the batches
+**First fix.** After a failed view a validator [fetches the blocks first, and votes on the tip](../../crates/consensus/README.md#catching-up). The rules of safety are as they were: it holds every block, and syncs the batches
 that it votes for. That brought the receipts in time after two minutes away, but not the certified results, and did nothing after a restart.
 
 **Second fix.** A validator that sees no results being certified asks for up to eight pages of blocks at once, and for the batches of whole stretches of small blocks, up to 512 blocks ahead
