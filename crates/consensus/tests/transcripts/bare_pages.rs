@@ -48,7 +48,15 @@ fn a_page_without_a_qc_is_taken_only_after_a_qc_on_its_own_descendant() {
 
 #[test]
 fn several_pages_without_qcs_are_fetched_although_every_other_answer_is_lost() {
-    let mut s = Stage::new();
+    fetch_bare_pages(Stage::new(), PAGE);
+}
+
+#[test]
+fn so_are_the_shorter_pages_that_petitions_make() {
+    fetch_bare_pages(Stage::with_roster(), PAGE / 2);
+}
+
+fn fetch_bare_pages(mut s: Stage, page_length: usize) {
     let blocks = chain(&s, s.block(&s.tip, 11), 3);
     let (first, top) = (blocks[0].height, blocks.last().unwrap());
     s.show(1, s.certificates(top, None));
@@ -65,7 +73,7 @@ fn several_pages_without_qcs_are_fetched_although_every_other_answer_is_lost() {
             // A request for what lies beyond the end of the chain has no answer.
             if after < top.height && !lost.insert(after) && lost.remove(&after) {
                 let rest = &blocks[(after + 1).since(first) as usize..];
-                send(&mut s, 1, &rest[..PAGE.min(rest.len())], rest.len() <= PAGE);
+                send(&mut s, 1, &rest[..page_length.min(rest.len())], rest.len() <= page_length);
             }
         }
         s.hear(1, Message::Certificates(s.certificates(top, None)));
