@@ -49,6 +49,31 @@ The first two and the last two showed in runs, and the others were found by read
 Three things in the prototype would have evicted honest leaders. An idle leader waits 200 ms for work, so an idle view gets that much more. In an outage every validator would complain of the leader of the moment, so one that does not hear a quorum does not.
 And with a third silent, views on [small machines](where-the-time-goes.md) took 371 ms, which is over 1.4Δ. Liars who vote only for each other would then have got every honest leader evicted. So the allowance follows the median of the last 15 leaders.
 
+## What the product does
+
+These are from `forecast --members --validators 31 --batch-period-ms 50 --seconds 600 --seed 7201`, just before the roster's commit. Each ran once, and none had a lapse or evicted an honest leader.
+
+| Liars | The worst member's p99 in ms: first 20 s; 600 s; second half | `slow_seconds` | Evictions |
+|---|---|---|---|
+| `last-moment-leader` | 2,960; 1,256; 1,224 | 2.7 | 3 |
+| `concealer` | 4,288; 1,544; 1,224 | 5.0 | 3 |
+| `sitter` | 5,248; 1,904; 1,320 | 5.3 | 4 |
+| `worst` | 2,544; **2,112**; 1,664 | 7.9 | 4 |
+
+Captures cost more. Among 31, with an epoch ending meanwhile, the worst second took 6 s beside a `captor` and 13 s beside a `tyrant`, and no batch was kept out for more than 23 views. Among 100, with all 33 liars in a row in the order, it was 42 views, of the 58 allowed.
+Forecasts of 30 minutes, and of 20 among 100, have not been run.
+
+The next are of real processes at 594ba74e, on a machine with 32 EPYC cores, once each. `liars-long` had 12 of the cores, and the last two kinds ran for 290 s.
+
+| `liars-long` | The worst member's p99 in ms: first 20 s; after the first minute | `slow_seconds` | Verdicts; lapses |
+|---|---|---|---|
+| Mixed | 2,992; 1,768 | 2.9 | 0; 0 |
+| `last-moment-leader` | 2,080; 1,544 | 0.5 | 1; 0 |
+| `sitter` | 4,992; **2,032** | 16.3 | 4; 0 |
+
+Without liars there was no verdict and no lapse. In three alternating runs of 30 s, `jitter` had a p99 of 1,872, 1,376 and 1,376 ms before the roster, and 1,416, 1,368 and 1,360 with it. In one of 25 s, `quayline-local` had 1,336 and 1,320.
+Twelve scenarios of faults ran with their 16 validators on four cores. Ten met their limits. `restart-all` took 5,728 ms to recover and `partition-firewall` 5,774, and the build before was not run there. Outages brought up to two verdicts against honest leaders.
+
 ## What it costs
 
 A block carries the consents themselves, as Ed25519 signatures, which are 3.6 KB among 100 in about every fourth block. One sum of BLS signatures would be 100 bytes. But it needs all consents to be of one view, and a search when the sum is bad, so it was not built.
