@@ -8,7 +8,7 @@ pub enum SignOfLife {
     Wanted {
         nonce: Digest,
     },
-    /// Its identity key's signature on the [claim](Self::claim).
+    /// Its identity key's signature on the network and the nonce.
     Given {
         nonce: Digest,
         signature: Signature,
