@@ -107,7 +107,9 @@ def test_a_suspect_is_named_with_what_it_did(network, page):
 
     network.kill(3)
     network.start_in_lab(3, "--liar", "bad-signer", "--gang", "3")
-    suspicion = re.compile(r"validator-3\s*suspect\s*It sent a \w+ that does not verify")
+    # Some of its forged certificates are of view 0, and it is named for whichever lie comes first.
+    offence = r"\w+ that does not verify|message of a shape that the protocol never gives one"
+    suspicion = re.compile(rf"validator-3\s*suspect\s*It sent a ({offence})")
     expect(page.locator("#standings")).to_contain_text(suspicion)
     expect_diagnosis(page, re.compile("^validator-3 is suspect"), "bad")
 
