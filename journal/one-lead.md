@@ -7,8 +7,8 @@
 unshared lots, forsaken envelopes and the relief of standbys. It also makes one hold enough for an envelope in a stream, because the groups around it have other standbys.
 [`policy/mod.rs`](../crates/client/src/policy/mod.rs) has the table of what happens.
 
-All figures are from `tallyrun-lab forecast --members --batch-period-ms 50`, among 31 validators unless marked, with a third faulty. Each is the worst member's p99 in ms, and then `slow_seconds`.
-They are single runs of successive forms of the code, under the plain rotation of leaders. *Before* is 99beac20. **Nothing here was measured on real processes.**
+Unless marked, figures are from `tallyrun-lab forecast --members --batch-period-ms 50`, among 31 validators unless marked, with a third faulty. Each is the worst member's p99 in ms, and then `slow_seconds`.
+They are single runs of successive forms of the code, under the plain rotation of leaders. *Before* is 99beac20.
 
 ## Before and after
 
@@ -38,6 +38,9 @@ These are 20 s with `--loss 0.1`, and seeds 21 and 22. In the last row, which is
 
 One hold costs nothing in a crash, since pings find a dead lead first. It costs about a quarter of a second when a lead first turns. For that it halves what a member uploads, so we ship it. An envelope has three if it comes
 alone, if its lead has yet to deliver, and for 30 s after a lead has sat or has withheld a result. That last case took the 3.9 above to 1.6.
+
+On real processes, `national-scaled --rate 5000 --accounts 250000 --seconds 12 --seed 31` on four shared cores gave the heaviest member 38.9 Mbit/s at full size, and 93.8 with three holds. Each is one run.
+At that rate the member does not spread, so the runs say nothing of its home's lane. Started together on those cores, both collapsed.
 
 **Receipts lost.** With one hold, the standbys' results are 17 bytes a matched transaction, which is 0.3 Mbit/s of a validator's uplink in `national` (reckoned). To save that, a member would need a pause and
 another round trip whenever its lead fails to report. Both losers are [the experiment](../experiments/client/experiments.toml) `client/holds`.
