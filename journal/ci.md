@@ -29,3 +29,7 @@ The next gain is to give each test of `clocks` a process of its own, which shoul
 That build matters for more than its 80 s. The README's `cargo run` puts it in the place of the file that other tests are starting, as in [F1](bugs/f1-builds-beside-tests.md). So the README's test runs after them.
 
 `pg_virtualenv` picks a port well before it listens, so each `pytest` process now claims one for it.
+
+## Later changes
+
+The tests of `clocks` had grown to 301 s, taking turns with one clock. Each now runs in a process of its own, and Rust's tests went from 971 s to 658 s, in single runs. We did not try `cargo nextest`, since the gate must run the README's command, which needs only Rust and a C compiler.

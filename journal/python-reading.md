@@ -20,3 +20,15 @@ The Python verifier still shares no code with the validator, since the reader kn
 ## Java
 
 A piece of a block went to Rust as hexadecimal JSON, and came back through a tree of values in Rust, a tree in Java, and a buffer of tokens. Each transaction's kind was then found by translating the names of all thirty. The piece now has a JNI function of its own, is written and read as a stream, and kinds are looked up in a map.
+
+## Figures
+
+This is `pytest tests/test_reading_speed.py --full-size -s`, with four validators and the reader on ten Xeon cores of a machine that had other work. Each cell has three runs of a new client, in thousands a second.
+
+| Reader | 50,000 transactions | A million | 10,000 endings | 200,000 |
+|---|---|---|---|---|
+| Python with asyncio | 76; 99; 90 | 94; 100; 121 | 133; 125; 126 | 77; 94; 116 |
+| Python, blocking | 86; 94; 77 | 88; 107; 115 | 85; 102; 90 | 66; 112; 94 |
+| Java | 55; 59; 56 | 116; 145; 150 | 36; 31; 34 | 55; 76; 63 |
+
+The small input includes connecting, and in Java the start of the compiler.

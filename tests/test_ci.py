@@ -117,3 +117,11 @@ def test_each_open_bugs_script_is_run_and_is_among_the_known_issues():
     assert {case["script"] for case in listed.values()} == scripts
     known = (ROOT / "docs/start/known-issues.md").read_text()
     assert [id for id in listed if f"[{id.rstrip('b')}]" not in known] == []
+
+
+def test_the_known_issues_are_the_bugs_whose_pages_say_that_they_are_open():
+    pages = (ROOT / "journal/bugs").glob("*.md")
+    unfixed = {page.name for page in pages if "\nState: open" in page.read_text()}
+    known = (ROOT / "docs/start/known-issues.md").read_text()
+    # That page only introduces its parts.
+    assert unfixed - {"k17-bad-lines.md"} == set(re.findall(r"journal/bugs/([\w-]+\.md)", known))

@@ -1,6 +1,6 @@
 # CL61: one balancer's URL in every line no longer failed over
 
-State: fixed in part
+State: open in part
 
 **Who found it.** The tester of the fix of OP25, which brought it.
 
