@@ -99,3 +99,19 @@ At 35854155, `huge-restart` with seed 2845332563 met its limit: the validator an
 In turns at `quayline-local --validators 64 --seconds 20`, 761c62f took 1,384, 1,408 and 1,360, and cdc0e43f 1,136, 1,120 and 1,112, on 0.74 of the processor time. A first try was held for 544 to 1,959 s a round.
 There they took 15,616, 24,192 and 2,352 against 1,720, 1,576 and 1,968. With 100 validators cdc0e43f then took 21 to 28 s, and 761c62f certified under 14% and listed violations, which we did not read.
 cdc0e43f also met the limits of `overload` (seed 232527408) and `backlog` (235998174).
+
+## The distance to the roofline
+
+This is one of 64 validators in `quayline-local` at 858a1af, in thousandths of a core. The least is reasoned from what the work needs at 2.6 GHz, [as for ordering](ordering-cpu.md#the-roofline-and-what-is-left).
+
+| Use | Takes | Least | What it grows with |
+|---|---|---|---|
+| Ordering and the links | 75 | 19 | The number of validators, since each writes to every other in every view |
+| Execution and the state's tree | 56 | 12 | Transactions, and cache misses as accounts and portfolios grow |
+| Signatures and decoding, with AVX2 | 51 | 21 | Envelopes |
+| The API | 31 | 6 | The envelopes of its own members, and those that it holds as a standby |
+| The disk | 6 | 3 | Bytes |
+
+In turns with release 0.3.0, a validator there takes [**0.67** of the processor time](figures-0.4.md#the-main-job-against-030), where the aim is 0.6.
+
+The wait itself is nearly all message delays. Of a mean of 860 ms there, 15 pass in the client, 33 in the lane, 366 until a proposal is seen, 441 until it commits, and 4 more until it is certified.

@@ -12,3 +12,5 @@ either block. It keeps only the highest QC. So when the honest block came it cou
 **Why it is open.** The remedy is to keep the QCs of the last few views until their blocks arrive. That changes how blocks enter the tree, and has not been tried.
 
 **Test.** `sim-withheld-child` in `.ci/seeds`, which is expected to fail.
+
+**What has been tried.** Keeping a QC that arrives early did not mend seed 592 (`experiments/run early-qcs/keep`).
