@@ -36,8 +36,33 @@ These are single runs of `execution-overload`, shortened to 85 s, on eight cores
 - **Whatever moves a share parts trades,** since their sides are up to 2 s apart. A gate that turns entries back by their age does so too.
 - **Equal parts starved the market maker,** whose share fell to 1% while small members signed everything, and filled their windows with payments.
 - **A fixed span starves** when results take longer without any queue: a member's rate then shrinks with every round trip. `results_that_are_slow_without_a_queue_do_not_starve_the_window` shows it.
+- **Execution's window had a second latch.** With a third of the validators dead, a result takes longer than the 6Δ that it looked back. It shrank, refused and so kept itself on, and `crash-overload` fell to 23% of its
+  usual rate. It now looks further back the longer execution has kept up, and the same run kept 104%.
+- **Members that heed their windows yield to those that do not,** as delay-based TCP does to loss-based. In `heedless-overload` they kept 26% of their trades, so a window now always has room for 92% of the member's usual part of the chain.
 - **A wrong guess.** We took 1.5 s without a result for an outage. A member whose window is full gets its results in one lump for each round trip, so on narrow lines it never began to ration, and waited for 30 s.
 - Checking every share took over a third of the lab's time, with a hundred members in one process. Clients that share a verifier now check each share once.
+
+## Where it stands
+
+These are `tallyrun-lab run scenarios/NAME.toml` with fresh seeds and the release build, each on 8 of 32 quiet EPYC cores, four at a time. The figures are matched trades a second, and the p99 of what was certified in ms.
+No run had a violation, an expiry or an unanswered envelope. A miss is in bold. The peak is about 6,700 in execution. On lines it was 8,500 with release 0.4.1.
+
+| Scenario, seed | Refused at the usual load | Twice | Five times | Afterwards |
+|---|---|---|---|---|
+| `execution-overload`, 2471406930 | **4.9%** | **5,960**; 2,624 | **5,723**; 2,448 | 6,799 |
+| 3196539091 | **3.9%** | **5,932**; 2,400 | **5,692**; 2,432 | 6,784 |
+| 1925409564 | none | **5,909**; 2,464 | **5,634**; 2,432 | 6,700 |
+| with 7 validators, 1410923131 | none | **5,741**; 2,944 | **5,809**; 2,672 | 6,703 |
+| `lines-overload`, 4196320812 | **24%** | **7,118**; 4,192 | 8,065; 2,976 | **5,778** |
+| 1062682517 | **27%** | 7,624; 3,344 | 8,276; 3,456 | **5,452** |
+| 3725355395 | **16%** | 8,411; 3,536 | 9,258; 3,456 | **5,906** |
+
+- `plain-overload` kept 95% at five times the load, with a p99 of **3,664**. `crash-overload` kept **82%** before the crash and 97% after it.
+- In `heedless-overload` the others kept **65%** beside members that ignore their windows, and **70%** without the liars. The liars alone cost about 1%.
+- `matched-overload` kept 96%. It, `closing-burst`, `backlog` and `overload` met their limits.
+
+Execution stays full in these overloads, but a result settles 0.35 to 0.37 trades where it usually settles 0.40. Shares that move between a trade's sides, and cancellations of instructions that were never sent, are the likely causes.
+On lines, why work is still turned back at the usual load has not been traced.
 
 ## What is left
 

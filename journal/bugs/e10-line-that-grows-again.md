@@ -30,6 +30,9 @@ A fix needs a probe that is short enough to do no harm, such as a train of packe
 Doubling once a quarter more than the old capacity is delivered took the simulation from 6.8 to 6.1 s, and is not in. With admission and clients, the scenario `shrunk` took 8 to 13 s before
 [the other fixes of recovery](../recovery-from-bad-lines.md), and 4.0, 6.3 and 4.4 s after them. So it still misses its limit in some runs.
 
+**After loss.** `tests/outside/run --seed 492793450 --only 'weather -n 7'` has 8 s of heavy loss. All validators then refuse work because "the lines between validators are full", for 3.8 to 6.5 s, and for 4.5 s in one run with
+[the window](../window.md). That the links' rate is the cause has not been traced.
+
 ## Known issue
 
 If a busy validator's line shrinks to a fraction of what it needs for some seconds, its links can take about 8 s to make full use of it again, and its members' envelopes wait that long. If that happens to all lines at once, new transactions

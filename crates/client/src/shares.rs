@@ -1,7 +1,8 @@
 //! Tells counterparties the member's [share](tallyrun_protocol::api::share), and keeps track of theirs.
 //!
 //! It asks its nearest validator for what is new. Any one can withhold shares, so it also asks the others in turn,
-//! but only for what the nearest should have had by now. It posts its own share to both.
+//! but only for what the nearest should have had by now. One that has much of that takes the nearest's place for a
+//! while. It posts its own share to both.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -22,6 +23,9 @@ const CALM_STRIDE: u64 = 4;
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 /// A member announces no more often, and a share reaches every validator in less.
 const SLACK_MS: u64 = 1_000;
+/// A validator that has so many shares which the source lacks takes its place, for so long.
+const TELLING: usize = 3;
+const SOURCE_LASTS: Duration = Duration::from_secs(60);
 /// A share that has not changed is signed anew after this.
 const RENEWAL_MS: u64 = 2_000;
 /// A member that has had no trade for so long asks nothing.
@@ -52,7 +56,8 @@ struct State {
 enum Done {
     Keys(Option<Vec<PublicKey>>),
     Signed(Option<Share>),
-    Heard(Vec<Share>),
+    /// From a validator, which may have been asked only for what the source lacks.
+    Heard(Option<usize>, Vec<Share>),
 }
 
 impl Shares {
@@ -83,6 +88,7 @@ impl Shares {
             has_heard: false,
             own: None,
             is_signing: false,
+            source: None,
             other: rand::random::<u16>().into(),
             steps: FuturesUnordered::new(),
         };
@@ -112,6 +118,8 @@ struct Talk<'a> {
     has_heard: bool,
     own: Option<Share>,
     is_signing: bool,
+    /// Who is asked in place of the nearest, and since when.
+    source: Option<(usize, Instant)>,
     /// Counts through the validators.
     other: usize,
     steps: FuturesUnordered<BoxFuture<'a, Done>>,
@@ -136,7 +144,7 @@ impl<'a> Talk<'a> {
         }
         let stride = if is_tense && !self.keys.is_empty() { 1 } else { CALM_STRIDE };
         if !self.announce(own_part) && round.is_multiple_of(stride) {
-            self.ask_nearest();
+            self.ask_source();
         }
         if round % (2 * stride) == 1 {
             let places = client.places();
@@ -172,10 +180,12 @@ impl<'a> Talk<'a> {
         true
     }
 
-    fn ask_nearest(&mut self) {
+    fn ask_source(&mut self) {
         let shared = &self.shares.client.0;
         let nearest = shared.directory.lock().ranked(shared.ms()).next();
-        self.ask(nearest.unwrap_or(shared.config.home), 0);
+        self.source.take_if(|(_, since)| since.elapsed() > SOURCE_LASTS);
+        let source = self.source.map(|(validator, _)| validator).or(nearest);
+        self.ask(source.unwrap_or(shared.config.home), 0);
     }
 
     fn ask(&mut self, validator: usize, slack_ms: u64) {
@@ -185,8 +195,9 @@ impl<'a> Talk<'a> {
         let exchange = self.shares.state.lock().board.ask(own, slack_ms, now);
         let answer =
             async move { timeout(ANSWER_WITHIN, post(client, validator, &exchange)).await };
-        self.steps
-            .push(answer.map(|it| Done::Heard(it.ok().flatten().unwrap_or_default())).boxed());
+        let other = (slack_ms > 0).then_some(validator);
+        let heard = answer.map(move |it| Done::Heard(other, it.ok().flatten().unwrap_or_default()));
+        self.steps.push(heard.boxed());
     }
 
     fn finish(&mut self, done: Done) {
@@ -199,24 +210,31 @@ impl<'a> Talk<'a> {
             Done::Signed(share) => {
                 self.is_signing = false;
                 self.own = share.or(self.own);
-                self.ask_nearest();
+                self.ask_source();
             }
-            Done::Heard(shares) => self.take(shares),
+            Done::Heard(other, shares) => {
+                let is_telling = self.take(shares) >= TELLING;
+                if let Some(validator) = other.filter(|_| is_telling) {
+                    self.source = Some((validator, Instant::now()));
+                }
+            }
         }
     }
 
-    /// One false signature ends it, so that a liar can cause little work.
-    fn take(&mut self, shares: Vec<Share>) {
+    /// Returns how many were news. One false signature ends it, so that a liar can cause little work.
+    fn take(&mut self, shares: Vec<Share>) -> usize {
+        let mut news = 0;
         let (client, now) = (&self.shares.client, self.shares.client.now());
         self.has_heard |= !shares.is_empty();
         for share in shares {
             let key = usize::try_from(share.party.0).ok().and_then(|party| self.keys.get(party));
             let is_news = self.shares.state.lock().board.is_news(&share, now);
             if let Some(&key) = key.filter(|_| is_news) {
-                let Some(share) = client.0.verifier.verify_share(share, key) else { return };
-                self.shares.state.lock().board.post(share, now);
+                let Some(share) = client.0.verifier.verify_share(share, key) else { return 0 };
+                news += usize::from(self.shares.state.lock().board.post(share, now));
             }
         }
+        news
     }
 }
 

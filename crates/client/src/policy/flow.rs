@@ -39,6 +39,10 @@ const BUSY: f64 = 0.85;
 /// So much of the chain may be queued by all members together, and each has at least the second part of that.
 const QUEUE_MS: f64 = 240.0;
 const LEAST_PART: f64 = 0.005;
+/// Members that ignore their windows keep execution's queue full, and the others would yield to them. So a window has
+/// room for this much of the member's usual part, until its block and from there. All together, that sustains no queue.
+const ENTITLED: f64 = 0.92;
+const TO_BLOCK_MS: f64 = 350.0;
 /// In work. A window is never smaller.
 const LEAST: f64 = 512.0;
 /// A member that chooses its entries by lot keeps to its window on average. To hold them back as well would part a
@@ -155,11 +159,14 @@ impl Flow {
         // Nothing is known of the network before the first result.
         let last_result = self.last_result.filter(|_| is_kept || now < self.in_force_until)?;
         let rate = self.results / self.memory_ms.max(COMMIT_MS);
-        let lag_ms = (self.aged / self.results.max(1.0) - COMMIT_MS).max(0.0);
-        let span_ms = (SPAN_MS - lag_ms).max(SHORTEST_SPAN_MS) + self.stretch_ms;
-        let net = self.results / self.gross.max(1.0);
-        let queue = net * self.chain.rate() * QUEUE_MS * self.chain.usual_part();
-        let (size, pending) = (rate * span_ms + queue.max(LEAST), self.pending as f64);
+        let age_ms = self.aged / self.results.max(1.0);
+        let span_ms =
+            (SPAN_MS - (age_ms - COMMIT_MS).max(0.0)).max(SHORTEST_SPAN_MS) + self.stretch_ms;
+        let chain_rate = self.chain.rate() * self.results / self.gross.max(1.0);
+        let part = self.chain.usual_part();
+        let own = rate * span_ms + (chain_rate * QUEUE_MS * part.max(LEAST_PART)).max(LEAST);
+        let size = own.max(ENTITLED * part * chain_rate * (TO_BLOCK_MS + age_ms));
+        let pending = self.pending as f64;
         if is_kept {
             self.kept_until = now + TROUBLE_MS;
         }
@@ -273,7 +280,7 @@ impl Chain {
     }
 
     fn usual_part(&self) -> f64 {
-        (self.usual_own / self.usual_all.max(1.0)).clamp(LEAST_PART, 1.0)
+        (self.usual_own / self.usual_all.max(1.0)).min(1.0)
     }
 }
 
@@ -345,6 +352,20 @@ mod tests {
         assert_eq!(size(3, 0..14_000), None);
         let size = size(3, 18_000..20_001).unwrap();
         assert!((20_000.0..21_500.0).contains(&size), "{size}");
+    }
+
+    #[test]
+    fn a_member_keeps_its_usual_part_of_the_chain_while_others_cause_a_lag() {
+        let mut flow = after(3, 9_000..10_001, 10_000);
+        for now in (10_100..30_000).step_by(100) {
+            let (work, chain) = (100, (now, 1_000 * now));
+            let arrival = Arrival { work, gross_work: work, took_ms: 2_000, age_ms: 1_650, chain };
+            flow.certified(arrival, now);
+            let validator = (now / 100 % 3) as usize;
+            flow.refused(Attempt { validator, role: Role::Lead, began: now, taken: false }, 2, now);
+        }
+        let size = flow.window(false, 30_000).unwrap().size;
+        assert!((17_000.0..20_000.0).contains(&size), "{size}");
     }
 
     #[test]
