@@ -193,7 +193,10 @@ async fn the_only_source_of_a_snapshot_stops_offering_what_is_damaged() {
         let data = network.config(0).data.clone();
         snapshot_above(&mut network, 0, Height(0)).await;
         let deltas = || files(&data.join("snapshots/deltas"), "delta");
-        eventually(async || (deltas().len() >= 2).then_some(())).await;
+        // Those that follow the genesis are about to be deleted.
+        let earlier = deltas();
+        let later = || deltas().iter().filter(|it| !earlier.contains(it)).count();
+        eventually(async || (later() >= 2).then_some(())).await;
         if is_delta {
             // The chain stands still, so that delta stays the last.
             network.stop(2);
