@@ -56,9 +56,13 @@ impl Rounds {
         }
     }
 
-    /// Whether an envelope that was sent well after that time has its result, and the round is paid for.
+    /// Whether an envelope that was sent well after that time has its result, and a round can be paid for.
+    pub(super) fn can_pay_if_passed(&self, last_round: u64) -> bool {
+        self.youngest_result >= last_round + PASSED_MS && self.for_passed.has_a_round()
+    }
+
     pub(super) fn pay_if_passed(&mut self, last_round: u64) -> bool {
-        let pays = self.youngest_result >= last_round + PASSED_MS && self.for_passed.has_a_round();
+        let pays = self.can_pay_if_passed(last_round);
         if pays {
             self.for_passed.spend();
         }
