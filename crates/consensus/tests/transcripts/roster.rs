@@ -90,6 +90,22 @@ fn a_block_with_repeated_forged_future_or_foreign_consents_gets_no_vote() {
 }
 
 #[test]
+fn most_blocks_are_relayed_and_only_to_the_next_leader() {
+    let (mut s, mut relayed) = (Stage::with_roster(), 0);
+    for _ in 0..20 {
+        pass_view(&mut s, 0, &[]);
+        for (to, message) in s.sent() {
+            if let Message::Proposal(proposal) = message {
+                assert_eq!((to, &proposal.block), (&s.tip.schedule.next[..1], &s.tip));
+                relayed += 1;
+            }
+        }
+        s.transcript();
+    }
+    assert!((10..20).contains(&relayed), "{relayed}");
+}
+
+#[test]
 fn consent_ends_thirteen_views_after_a_batch_came_and_stays_away_for_longer_than_a_lease() {
     let mut s = Stage::with_roster();
     let batch = s.batch(LANE, Tip::START, "kept out");

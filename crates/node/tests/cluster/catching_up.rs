@@ -5,12 +5,13 @@ use std::{cell::Cell, rc::Rc};
 use tallyrun_consensus::{Event, Message};
 use tallyrun_protocol::{Epoch, EpochRecord, Height, timing::FETCH_WINDOW};
 
+use super::PROTOCOL;
 use crate::{RECOVERY_MS, cluster::Cluster};
 
 /// Validator 0 is cut off for a few seconds, in which the epoch ends. Afterwards the f liars, who are nearest to it, give only
 /// signs of life. Returns how long it takes from the healing to the next commit.
 fn recovery_ms(validators: u16) -> Option<u64> {
-    let mut cluster = Cluster::of(validators);
+    let mut cluster = Cluster::of(PROTOCOL, validators);
     let liars = cluster.committee.quorum() as u16..validators;
     let near = liars.clone();
     cluster.delay_ms = Box::new(move |from, to| {
@@ -23,6 +24,8 @@ fn recovery_ms(validators: u16) -> Option<u64> {
     cluster.until(10_000, |cluster| cluster.height(0) >= 2).unwrap();
     cluster.passes = Box::new(|from, to, _| from != 0 && to != 0);
     cluster.until(20_000, |cluster| cluster.height(1) >= 16).unwrap();
+    let epoch = |id| cluster.nodes[&id].core.status().epoch;
+    assert_eq!((epoch(0), epoch(1)), (Epoch(0), Epoch(1)));
     // To validator 0 they go on showing their votes. They answer no request.
     cluster.passes = Box::new(move |from, to, message| match message {
         Message::Vote(_) | Message::Endorsement(_) if liars.contains(&to) => false,
@@ -56,7 +59,7 @@ const LIAR: u16 = 3;
 
 /// While one of four is away, a liar lets so many blocks get QCs and none commit.
 fn with_uncommitted(blocks: u64) -> Cluster {
-    let mut cluster = Cluster::of(4);
+    let mut cluster = Cluster::of(PROTOCOL, 4);
     cluster.start(0..4);
     cluster.until(10_000, |cluster| cluster.height(0) >= 5).unwrap();
     // The liar endorses nothing, and takes part in the votes of every other view.
@@ -97,7 +100,7 @@ fn a_validator_catches_up_from_peers_that_have_restarted_with_many_uncommitted_b
 /// One of four misses 2,000 blocks. Its peers have filled those in from a liar, who gave them only the QCs
 /// of the heights that it `keeps`. Returns how long the replay takes.
 fn replay_ms(keeps: fn(u64) -> bool) -> u64 {
-    let mut cluster = Cluster::of(4);
+    let mut cluster = Cluster::of(PROTOCOL, 4);
     cluster.start(0..4);
     cluster.until(10_000, |cluster| cluster.height(0) >= 5).unwrap();
     cluster.passes = Box::new(|from, to, _| from != AWAY && to != AWAY);
@@ -155,7 +158,7 @@ fn return_ms(mut cluster: Cluster) -> u64 {
 }
 
 fn with_a_laggard_ms(absence_s: u16) -> u64 {
-    without_another_ms(with_a_laggard(Cluster::of(4), absence_s))
+    without_another_ms(with_a_laggard(Cluster::of(PROTOCOL, 4), absence_s))
 }
 
 #[test]
@@ -171,14 +174,14 @@ fn commits_resume_in_time_when_the_quorum_needs_a_validator_that_is_far_behind()
 
 #[test]
 fn commits_resume_in_time_when_the_quorum_needs_a_validator_that_has_restarted_far_behind() {
-    let mut cluster = with_a_laggard(Cluster::of(4), 300);
+    let mut cluster = with_a_laggard(Cluster::of(PROTOCOL, 4), 300);
     cluster.restart(AWAY);
     assert!(without_another_ms(cluster) <= RECOVERY_MS);
 }
 
 #[test]
 fn commits_resume_in_time_when_the_quorum_needs_a_validator_that_has_missed_the_end_of_an_epoch() {
-    let mut cluster = Cluster::of(4);
+    let mut cluster = Cluster::of(PROTOCOL, 4);
     let next = EpochRecord { epoch: Epoch(1), ..cluster.committee.record().clone() };
     cluster.change = Some((Height(450), next));
     assert!(without_another_ms(with_a_laggard(cluster, 120)) <= RECOVERY_MS);
@@ -186,7 +189,7 @@ fn commits_resume_in_time_when_the_quorum_needs_a_validator_that_has_missed_the_
 
 #[test]
 fn liars_that_answer_no_request_cannot_keep_a_validator_that_the_quorum_needs_behind() {
-    let mut cluster = with_a_laggard(Cluster::of(7), 120);
+    let mut cluster = with_a_laggard(Cluster::of(PROTOCOL, 7), 120);
     cluster.passes = Box::new(|from, _, message| {
         from < 5 || matches!(message, Message::Certificates(_) | Message::Beat { .. })
     });
@@ -207,7 +210,7 @@ fn commits_resume_in_time_however_far_behind_the_validator_is_that_the_quorum_ne
 
 #[test]
 fn a_restart_while_catching_up_does_not_ask_for_the_batches_of_all_blocks_at_once() {
-    let mut cluster = with_a_laggard(Cluster::of(4), 120);
+    let mut cluster = with_a_laggard(Cluster::of(PROTOCOL, 4), 120);
     cluster.passes = Box::new(|from, to, _| from != 3 && to != 3);
     let is_ahead_of_batches = |cluster: &Cluster| {
         cluster.nodes[&AWAY].core.status().proposed.0 > cluster.height(AWAY) + 200

@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 
 use tallyrun_consensus::Message;
-use tallyrun_protocol::{Epoch, EpochRecord, Height, View, leader_election};
+use tallyrun_protocol::{Epoch, EpochRecord, Height, ValidatorId, View, leader_election};
 
-use crate::cluster::Cluster;
+use super::PROTOCOL;
+use crate::cluster::{Cluster, Node};
 
 fn failed_views(cluster: &Cluster, id: u16) -> u64 {
     cluster.nodes[&id].core.status().timeouts
@@ -17,15 +18,28 @@ fn authors(cluster: &Cluster, blocks: usize) -> usize {
     BTreeSet::from_iter(latest.map(|(block, _)| block.author)).len()
 }
 
+/// From the next view on. A roster's seats come first, and then those to whom they would pass.
+fn coming_leaders(cluster: &Cluster) -> Vec<ValidatorId> {
+    let Node { core, history, .. } = &cluster.nodes[&0];
+    let (status, (last, _)) = (core.status(), history.blocks.values().last().unwrap());
+    let mut order = leader_election::order(&cluster.committee, status.view);
+    let roster = last.schedule.roster.as_deref();
+    let first = roster.map_or(status.leaders[1], |roster| roster.newcomer);
+    let place = order.iter().position(|&id| id == first).unwrap();
+    order.rotate_left(place);
+    let seated = roster.map(|roster| [&status.leaders[1..], &roster.seats].concat());
+    let mut seen = BTreeSet::new();
+    seated.into_iter().flatten().chain(order).filter(|&id| seen.insert(id)).collect()
+}
+
 #[test]
 fn no_view_fails_when_the_next_f_leaders_die_together() {
-    let mut cluster = Cluster::of(31);
+    let mut cluster = Cluster::of(PROTOCOL, 31);
     cluster.start(0..31);
     cluster.until(10_000, |cluster| cluster.height(0) >= 10).unwrap();
     let status = cluster.nodes[&0].core.status();
-    let mut rotation = leader_election::order(&cluster.committee, status.view);
-    let next = rotation.iter().position(|&id| id == status.leaders[1]).unwrap();
-    rotation.rotate_left(next);
+    let rotation = coming_leaders(&cluster);
+    assert!(status.leaders[1..].iter().all(|leader| rotation[..10].contains(leader)));
     cluster.nodes.retain(|&id, _| rotation[..10].iter().all(|dead| dead.0 != id));
     let witness = rotation[10].0;
     let failed = failed_views(&cluster, witness);
@@ -38,7 +52,7 @@ fn no_view_fails_when_the_next_f_leaders_die_together() {
 
 #[test]
 fn those_who_start_late_cost_no_view_and_lead_as_soon_as_they_vote() {
-    let mut cluster = Cluster::of(10);
+    let mut cluster = Cluster::of(PROTOCOL, 10);
     cluster.start(0..7);
     cluster.until(10_000, |cluster| cluster.height(0) >= 1).unwrap();
     let failed = failed_views(&cluster, 0);
@@ -50,7 +64,7 @@ fn those_who_start_late_cost_no_view_and_lead_as_soon_as_they_vote() {
 
 #[test]
 fn a_validator_that_restarts_at_any_moment_keeps_its_turns() {
-    let mut cluster = Cluster::of(4);
+    let mut cluster = Cluster::of(PROTOCOL, 4);
     cluster.start(0..4);
     for nth in 0..40 {
         cluster.run(5_000 + 23 * nth);
@@ -61,7 +75,7 @@ fn a_validator_that_restarts_at_any_moment_keeps_its_turns() {
 
 #[test]
 fn a_beat_declines_no_turn_of_another_epoch() {
-    let mut cluster = Cluster::of(4);
+    let mut cluster = Cluster::of(PROTOCOL, 4);
     let next = EpochRecord { epoch: Epoch(1), ..cluster.committee.record().clone() };
     cluster.change = Some((Height(4), next));
     cluster.start(0..4);

@@ -8,6 +8,7 @@ use tallyrun_protocol::{
     Batch, BatchBody, Digest, Epoch, EpochRecord, Height, Parameters, Tip, ValidatorId, development,
 };
 
+use super::PROTOCOL;
 use crate::{RECOVERY_MS, cluster::Cluster};
 
 /// With these two more, a lane still has room for a batch.
@@ -48,7 +49,7 @@ fn forks(lane: u16, are_rooted: bool) -> [[Message; 2]; 2] {
 #[test]
 fn a_full_lane_goes_on_after_the_governors_have_lowered_max_lane_work() {
     let waiting_after_ten_minutes = |max_lane_work: u64| {
-        let mut cluster = Cluster::of(16);
+        let mut cluster = Cluster::of(PROTOCOL, 16);
         let parameters = Parameters { max_lane_work, ..cluster.genesis.parameters };
         assert!(parameters.is_sound(2));
         let next =
@@ -83,7 +84,7 @@ fn full_lanes_go_on_after_the_governors_have_taken_all_limits_to_either_end() {
     for (max_block_work, max_lane_work, max_uncertified_work) in
         [(512 << 10, 512 << 10, 0), (8 << 20, 512 << 10, u64::MAX), (512 << 10, 1 << 30, u64::MAX)]
     {
-        let mut cluster = Cluster::of(4);
+        let mut cluster = Cluster::of(PROTOCOL, 4);
         let old = cluster.genesis.parameters;
         let parameters = Parameters { max_block_work, max_lane_work, max_uncertified_work, ..old };
         assert!(parameters.is_sound(2));
@@ -118,7 +119,7 @@ fn a_gap_does_not_count_as_closed_because_another_fork_of_the_lane_is_as_long() 
 }
 
 fn check_answers_to_forks(are_rooted: bool) {
-    let mut cluster = Cluster::of(4);
+    let mut cluster = Cluster::of(PROTOCOL, 4);
     cluster.start(0..3);
     cluster.until(20_000, |cluster| cluster.height(0) >= 12).unwrap();
     let forks = forks(3, are_rooted);
@@ -138,7 +139,7 @@ fn check_answers_to_forks(are_rooted: bool) {
 /// Everybody holds a long run. Again and again the liar forks its last batch, and shows one validator only a child of that.
 #[test]
 fn a_new_fork_at_the_end_of_a_run_does_not_have_the_whole_run_sent_each_time() {
-    let mut cluster = Cluster::of(4);
+    let mut cluster = Cluster::of(PROTOCOL, 4);
     cluster.start(0..3);
     cluster.until(20_000, |cluster| cluster.height(0) >= 12).unwrap();
     let trunk = run(batch(LIAR, Tip::START, vec![vec![0; 100_000].into()]), 10);
@@ -167,7 +168,7 @@ fn a_new_fork_at_the_end_of_a_run_does_not_have_the_whole_run_sent_each_time() {
 #[test]
 fn one_message_has_one_signature_checked_for_each_lane() {
     let held_after = |forgeries: usize| {
-        let mut cluster = Cluster::of(4);
+        let mut cluster = Cluster::of(PROTOCOL, 4);
         cluster.start(0..3);
         cluster.until(20_000, |cluster| cluster.height(0) >= 2).unwrap();
         let (lane, key) = (ValidatorId(3), development::validator_keys(ValidatorId(3)).identity);
@@ -186,7 +187,7 @@ const LIAR: u16 = 3;
 
 /// The liar votes as it should, but sends its batches to everybody except the victim.
 fn withholding() -> Cluster {
-    let mut cluster = Cluster::of(4);
+    let mut cluster = Cluster::of(PROTOCOL, 4);
     cluster.delay_ms = Box::new(|_, _| 5);
     cluster.start(0..4);
     cluster.until(10_000, |cluster| cluster.height(0) >= 5).unwrap();

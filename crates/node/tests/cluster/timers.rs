@@ -2,6 +2,7 @@
 
 use tallyrun_consensus::{Event, Message};
 
+use super::PROTOCOL;
 use crate::{RECOVERY_MS, cluster::Cluster};
 
 const UNABLE: u16 = 2;
@@ -10,7 +11,7 @@ const LIAR: u16 = 3;
 #[test]
 fn timers_are_short_again_once_a_validator_that_could_not_vote_does() {
     let recovery_ms = |outage_s: u64, is_heard: bool| {
-        let mut cluster = Cluster::of(4);
+        let mut cluster = Cluster::of(PROTOCOL, 4);
         cluster.start(0..4);
         cluster.until(10_000, |cluster| cluster.height(0) >= 5).unwrap();
         // As with a full disk: it takes no frames and signs nothing, but still gives signs of life.
@@ -47,7 +48,7 @@ fn timers_are_short_again_once_a_validator_that_could_not_vote_does() {
 /// One of four is away for long, while a liar only times out. So many times it is back for a moment, in which
 /// nothing commits. It is back for good as a turn of the liar's begins. Returns the time from then to a commit.
 fn recovery_after_brief_returns_ms(returns: usize, is_heard: bool) -> u64 {
-    let mut cluster = Cluster::of(4);
+    let mut cluster = Cluster::of(PROTOCOL, 4);
     cluster.start(0..4);
     cluster.until(10_000, |cluster| cluster.height(0) >= 5).unwrap();
     // The liar also answers as slowly as makes the timers longest.
@@ -82,6 +83,7 @@ fn recovery_after_brief_returns_ms(returns: usize, is_heard: bool) -> u64 {
             cluster.run(3_000);
         }
     }
+    assert_eq!(status(&cluster).leaders[0].0, LIAR);
     set(&mut cluster, true, true);
     let before = cluster.height(0);
     cluster.until(600_000, |cluster| cluster.height(0) > before).unwrap()
@@ -107,7 +109,7 @@ fn timers_are_short_again_however_often_the_validator_had_been_back_for_a_moment
 /// As when every message waits for a thread that gets too little of a core. The links see nothing of that.
 #[test]
 fn timers_grow_to_a_delay_that_the_links_do_not_see_and_shrink_with_it() {
-    let mut cluster = Cluster::of(7);
+    let mut cluster = Cluster::of(PROTOCOL, 7);
     cluster.start(0..7);
     cluster.until(10_000, |cluster| cluster.height(0) >= 5).unwrap();
     let quick = std::mem::replace(&mut cluster.delay_ms, Box::new(|_, _| 2_000));
