@@ -20,7 +20,7 @@ use tallyrun_protocol::{
     ExpiryStatement, Genesis, Height, Holding, Instruction, KeyUse, MandateLimits, MotionId,
     Notice, Opening, Outcome, Parameters, PartyId, Pass, ProvenKey, Quotas, Reconfiguration, Role,
     Side, StateCertificate, StateSummary, Timestamp, Transaction, ValidatorId,
-    api::{Fate, Receipt},
+    api::{Fate, Receipt, share},
     bls, codec,
     development::{self, VENUE, party_key, validator_keys},
     merkle,
@@ -103,7 +103,22 @@ fn vectors() -> Value {
         "clearing": clearing::vectors(&committee),
         "guards": guards::vectors(&committee),
         "cover": cover::vectors(&committee),
+        "shares": shares(genesis.network()),
         "pass": Pass::sign(genesis.network(), &party_key(PartyId(0)), EXPIRY, "https://one.example:8640/").to_string(),
+    })
+}
+
+fn shares(network: Digest) -> Value {
+    let (party, part) = (PartyId(0), 20_000);
+    let claim = share::Share::claim(network, party, TIME, part);
+    let own = share::Share { party, time: TIME, part, signature: party_key(party).sign(&claim) };
+    let known = vec![(PartyId(1), 250), (VENUE, 4_000)];
+    let exchange = share::Exchange { own: Some(own), since: TIME, known };
+    let lot = |trade: &str| json!({ "trade": trade, "lot": share::lot(&trade.parse().unwrap()) });
+    json!({
+        "share": { "json": own, "claim": claim, "bytes": bytes(&own) },
+        "exchange": { "json": exchange, "bytes": bytes(&exchange) },
+        "lots": [lot("T"), lot("TRD-2027-0001")],
     })
 }
 

@@ -16,7 +16,7 @@ pub enum SignOfLife {
 }
 
 impl SignOfLife {
-    pub(crate) fn claim(network: Digest, nonce: Digest) -> Digest {
+    pub fn claim(network: Digest, nonce: Digest) -> Digest {
         Digest::of("sign-of-life", &(network, nonce))
     }
 }

@@ -27,7 +27,7 @@ use crate::{
     network::{Network, PATIENCE, PAYER, eventually},
 };
 
-const VECTORS: &str = include_str!("../../../protocol/tests/vectors.json");
+pub(crate) const VECTORS: &str = include_str!("../../../protocol/tests/vectors.json");
 
 /// The longest frame of each kind, since that shows the most of its format.
 #[derive(Clone, Default)]
@@ -65,6 +65,7 @@ impl Interceptor for Frames {
 pub(crate) async fn record(folder: &Path) {
     let _ = fs::remove_dir_all(folder);
     ["answers", "frames"].iter().for_each(|it| fs::create_dir_all(folder.join(it)).unwrap());
+    crate::large::record(&folder.join("large"));
     let (mut network, frames) = (Network::lay_out(VALIDATORS as u16), Frames::default());
     for validator in 0..VALIDATORS {
         let config = network.config(validator);
