@@ -154,6 +154,25 @@ def test_a_restricted_issuer_sends_a_file_recovers_it_and_renews_a_proof(network
         eventually(lambda: isinstance(desk.client.lookup(unsent), t.Expired))
 
 
+def test_a_restricted_issuer_lists_the_parties_without_their_business(network):
+    with desk_of(network, MEMBER) as desk:
+        issuer, member = (desk.key(it).replace("--key", "--reader") for it in (ISSUER, 0))
+        shown = ["name", "role", "key"]
+        whole = [{name: it[name] for name in shown} for it in desk.json(f"parties {member}")]
+        assert desk.json(f"parties {issuer}") == whole
+        assert whole[ISSUER]["key"] in desk.run(f"parties {issuer}")
+        assert "send a pass" in desk.complaint("parties")
+
+
+def test_a_restricted_issuer_redeems_once_whichever_key_comes_first(network):
+    with desk_of(network, MEMBER) as desk:
+        redeem = f"upkeep redeem 1.00 USD --from 9 --once W-1@{desk.date}"
+        before, issuer, member = desk.holdings(9)[t.CASH], desk.key(ISSUER), desk.key(9)
+        assert "settled" in desk.run(f"{redeem} {issuer} {member}")
+        assert "repeated" in desk.run(f"{redeem} {member} {issuer}")
+        assert desk.holdings(9)[t.CASH] == before - 100
+
+
 def test_an_overseer_reads_everything_and_a_misspelt_one_is_logged(tmp_path, capfd):
     with Devnet(tmp_path, "--accounts", "300", "--no-settler") as network:
         name = network.get(0, "/v1/parties")[VENUE]["name"]

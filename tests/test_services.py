@@ -75,6 +75,7 @@ def test_each_service_tells_how_it_does_and_has_what_the_alerts_need(tmp_path):
             desk.network.kill(validator)
         eventually(lambda: all(get(port, "/health")[0] == 503 for port in everybody))
         assert all(json.loads(get(port, "/health")[1])["reason"] for port in everybody)
+        assert str(2**32) not in get(monitor, "/health")[1]
         for validator in range(4):
             desk.network.start(validator)
         eventually(lambda: all(get(port, "/health")[0] == 200 for port in everybody))

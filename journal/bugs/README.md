@@ -637,6 +637,8 @@ The letters of these ids name the part that was being tested.
 | [LI24](li24-dripped-recent-results.md) | A liar that alone holds recent results can keep the filling of gaps to itself |
 | [LI25](li25-sole-holder-with-many-holes.md) | History with over 16 holes, which only one peer holds, is filled in by the hour |
 | [RE26](re26-lead-that-is-cut-off-after-a-power-cut.md) | After a power cut, a call whose lead is cut off can take just over 5 s |
+| [RE28](re28-an-old-envelope-waits-for-its-round.md) | After an outage, an old envelope could wait 8 s behind younger ones |
+| [CL81](cl81-restricted-issuers.md) | A restricted issuer could not list the parties, nor redeem with its own key first |
 | [O42](o42-timed-call-of-a-stopped-member.md) | The check from outside timed calls that a quota rightly refused |
 | [O43](o43-a-plant-without-a-request.md) | One of the check's planted faults could change nothing |
 | [W1](w1-dividend-to-the-wrong-side.md) | A dividend went to the wrong side of a trade |

@@ -20,6 +20,11 @@ pub(crate) async fn among(keys: &[PublicKey], entry: &Entry, session: &Session) 
     if parties.len() == 1 {
         return Ok(lowest);
     }
+    // It needs the key of the account's member, and the issuer's pass may not let it read the account.
+    let members = Vec::from_iter(parties.iter().filter(|(_, role)| *role == Role::Member));
+    if let (Transaction::Redeem { .. }, [(member, _)]) = (&entry.transaction, &members[..]) {
+        return Ok(*member);
+    }
     let venue = parties.iter().find(|(_, role)| *role == Role::Venue).map(|&(id, _)| id);
     let principal = of(entry, venue, session).await?;
     Ok(principal.filter(|id| parties.iter().any(|(given, _)| given == id)).unwrap_or(lowest))

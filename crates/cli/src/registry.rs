@@ -2,13 +2,13 @@
 
 use std::collections::HashMap;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Error, Result};
 use serde::de::DeserializeOwned;
 use serde_json::json;
-use tallyrun_client::Listed;
+use tallyrun_client::{Listed, ReadError};
 use tallyrun_protocol::{
-    Appointment, AssetId, Governors, Motion,
-    api::{MandateStatus, PartyStatus},
+    Appointment, AssetId, Governors, Motion, Party,
+    api::{Code, MandateStatus, PartyStatus},
 };
 
 use crate::{
@@ -21,7 +21,12 @@ use crate::{
 };
 
 pub(crate) async fn parties(session: &Session, output: Output) -> Result<()> {
-    let parties: Vec<PartyStatus> = announce(session, "parties").await?;
+    let parties: Vec<PartyStatus> = match announce(session, "parties").await {
+        Err(error) if is_forbidden(&error) => {
+            return directory(session, output).await.map_err(|_| error);
+        }
+        listed => listed?,
+    };
     let header = [
         "ID",
         "NAME",
@@ -50,6 +55,22 @@ pub(crate) async fn parties(session: &Session, output: Output) -> Result<()> {
             format!("{}/{}", used.work_per_day, quotas.work_per_day),
             Vec::from_iter(notes.into_iter().flatten()).join(", "),
         ]
+    }));
+    output.print(&parties, table(&rows));
+    Ok(())
+}
+
+fn is_forbidden(error: &Error) -> bool {
+    matches!(error.downcast_ref(), Some(ReadError::Refused(it)) if it.code == Code::Forbidden)
+}
+
+/// All that an issuer or a venue is told where only members may read.
+async fn directory(session: &Session, output: Output) -> Result<()> {
+    let parties: Vec<Party> = announce(session, "directory").await?;
+    output::note("only members and overseers see the parties' quotas here");
+    let mut rows = vec![["ID", "NAME", "ROLE", "KEY"].map(String::from)];
+    rows.extend(parties.iter().enumerate().map(|(id, Party { name, role, key })| {
+        [id.to_string(), name.to_string(), role.to_string(), key.to_string()]
     }));
     output.print(&parties, table(&rows));
     Ok(())
