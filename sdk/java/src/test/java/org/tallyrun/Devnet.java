@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,7 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
-/** A development network of four real validator processes. */
+/** A development network of real validator processes, by default four. */
 final class Devnet implements AutoCloseable {
   /** Only a failing test waits this long. */
   static final Duration PATIENCE = Duration.ofSeconds(60);
@@ -27,8 +28,15 @@ final class Devnet implements AutoCloseable {
   private final JsonNode validators;
 
   Devnet(Path folder) throws IOException {
+    this(folder, 4);
+  }
+
+  Devnet(Path folder, int size) throws IOException {
     this.folder = folder;
-    Process devnet = start("tallyrun", "devnet", "--json", "--accounts", "5000", "--dir", folder);
+    Object[] words = {
+      "devnet", "--json", "--validators", size, "--accounts", "5000", "--dir", folder
+    };
+    Process devnet = start("tallyrun", words);
     try {
       String ready = devnet.inputReader().readLine();
       validators = Json.parse(ready.getBytes(UTF_8), 0).at("/network/validators");
@@ -47,6 +55,22 @@ final class Devnet implements AutoCloseable {
     ProcessHandle process = ProcessHandle.of(validators.get(validator).get("pid").asLong()).get();
     process.destroyForcibly();
     process.onExit().join();
+  }
+
+  void signal(int validator, String name) throws IOException, InterruptedException {
+    String pid = validators.get(validator).get("pid").asText();
+    new ProcessBuilder("kill", "-" + name, pid).start().waitFor();
+  }
+
+  /** Replaces a validator with the lab's, and returns where that takes its orders. */
+  PrintWriter restartInLab(int validator, long maxLagWork) throws IOException {
+    kill(validator);
+    Path config = config(validator);
+    String setting = "max_lag_work = " + maxLagWork;
+    Files.writeString(
+        config, Files.readString(config).replaceAll("(?m)^(# )?max_lag_work = .*", setting));
+    Process lab = start("tallyrun-lab", "validator", config, validator);
+    return new PrintWriter(lab.outputWriter(), true);
   }
 
   /** Replaces a validator with the lab's, which lies to clients. */
