@@ -31,7 +31,7 @@ class Sender:
         s.calls.append(s.net.spawn(s.hear(send, send(key, payment), key, number, may_retry)))
 
     async def hear(s, send, answer, key: str, number: int, may_retry: bool) -> None:
-        told = dict(sender=s.name, key=key, number=number, place=None)
+        told = dict(sender=s.name, key=key, number=number, place=None, expired=False, is_first=False)
         try:
             answer = await answer
         except s.sdk.TurnedBackError:
@@ -41,8 +41,11 @@ class Sender:
             return
         if isinstance(answer, s.sdk.Receipt):
             told["place"] = [answer.outcomes[0].name.lower(), str(answer.height), str(answer.first_index)]
+            told["is_first"] = not answer.is_repeat
         elif isinstance(answer.verdict, s.sdk.Certified):
             told["place"] = [answer.outcome.name.lower(), str(answer.verdict.height), str(answer.verdict.result.first_index + answer.position)]
+        else:
+            told["expired"] = isinstance(answer.verdict, s.sdk.Expired)
         s.net.note("sender's answer", **told, turned_back=False)
 
     async def work(s, send, has_keys: bool) -> None:
@@ -84,7 +87,10 @@ def judge(calls: list[dict], answers: list[dict], paid: dict, flag, seen: collec
     answered = {(it["sender"], it["number"]): it for it in answers}
     by_key = collections.defaultdict(list)
     for call in calls:
-        by_key[call["key"]].append(answered.get((call["sender"], call["number"])) or call | dict(turned_back=False, place=None))
+        if answer := answered.get((call["sender"], call["number"])):
+            by_key[call["key"]].append(answer)
+        else:
+            flag("P5 sender: a call has no answer", call)
     in_order = collections.defaultdict(list)
     for key, told in by_key.items():
         sender = told[0]["sender"]
@@ -95,7 +101,14 @@ def judge(calls: list[dict], answers: list[dict], paid: dict, flag, seen: collec
         seen["ran after being turned back"] += bool(places) and told[0]["turned_back"]
         if places and not kept:
             flag("P5 sender: it turned a payment back, and that ran", told[0], chain=places)
+        if places and sender in OUTBOXES and (firsts := sum(it["is_first"] for it in kept)) != 1:
+            flag("P5 sender: not exactly one call was told that it had sent the key", told[0], firsts=firsts)
         for it in told:
+            seen["batcher's payments without a verdict"] += not (it["turned_back"] or it["place"] or it["expired"])
+            if it["expired"] and places:
+                flag("P5 sender: it said that a payment had expired, and that ran", it, chain=places)
+            if sender in OUTBOXES and not (it["turned_back"] or it["place"]):
+                flag("P5 sender: an outbox gave neither a result nor a refusal", it)
             if it["place"] and it["place"] not in places:
                 flag("P5 sender: its result is not the chain's", it, chain=places)
             if it["turned_back"] and sender == "steady":
@@ -132,6 +145,10 @@ PLANTS = [
     ("P5 sender: it turned a payment back, and", rewrite("sender's answer", lambda it: it["sender"] == "batcher", turned_back=True, place=None)),
     ("P5 sender: it turned a payment back without", rewrite("sender's answer", lambda it: it["sender"] == "steady", turned_back=True)),
     ("P5 sender: its result", rewrite("sender's answer", lambda it: it["turned_back"], place=["settled", "1", "0"])),
+    ("P5 sender: it said that a payment had expired", rewrite("sender's answer", lambda it: it["sender"] == "batcher" and it["place"], place=None, expired=True)),
+    ("P5 sender: an outbox gave neither", rewrite("sender's answer", lambda it: it["sender"] == "steady", place=None)),
+    ("P5 sender: not exactly one call", rewrite("sender's answer", lambda it: it["sender"] == "steady", is_first=True)),
+    ("P5 sender: a call has no answer", rewrite("sender's answer", lambda it: it["sender"] == "steady" and it["number"] == 0, number=-1)),
     ("P5 sender: it turned back a key", turn_back_a_repeat),
     ("P5 sender: an outbox changed", reverse_the_calls),
 ]

@@ -5,7 +5,9 @@ from wire import *
 
 PERIOD_MS = 2000
 HISTORY = dict(closings=6, closing_period_ms=PERIOD_MS)
-MUST_SEE = ["statements of members", "statements of accounts", "statements at a named time", "statements with a hold", "statements with opened accounts", "altered statements refused"]
+MUST_SEE = ["statements of members", "statements of accounts", "statements at a named time", "statements with a hold", "statements with opened accounts", "altered statements refused",
+            "turns read by their heads"]
+DONE, ERROR, NO_ANSWER, EPOCH_HAS_ENDED = 0, 1, 6, 7
 
 
 def accounts_in(statement: dict) -> list:
@@ -17,7 +19,8 @@ def accounts_in(statement: dict) -> list:
 async def verify(net, statement: dict, name: str) -> int:
     path = net.dir / f"{name}.json"
     path.write_text(json.dumps(statement))
-    return (await net.command("verify", path))[0]
+    code = (await net.command("verify", path))[0]
+    return (await net.command("verify", path, "--renew", "--timeout", "10s"))[0] if code == EPOCH_HAS_ENDED else code
 
 
 async def work(net) -> None:
@@ -25,10 +28,12 @@ async def work(net) -> None:
     while await asyncio.sleep(.3) or net.running():
         holder = pick.choice([("--member", pick.randrange(6)), ("--member", pick.randrange(100)), ("--account", pick.choice(POOL))])
         at = pick.choice([None, (int(time.time() * 1000) // PERIOD_MS - pick.randrange(5)) * PERIOD_MS - 1])
-        code, statement, _ = await net.command("statement", *holder, *("--at", at) * bool(at), "--validator", net.anyone().id, "--timeout", "3s")
+        began = time.time()
+        code, statement, said = await net.command("statement", *holder, *("--at", at) * bool(at), "--validator", net.anyone().id, "--timeout", "3s")
         if code:
+            net.note("no statement", holder=holder, at=at, t0=began, code=code, said=said)
             continue
-        told = dict(holder=holder, at=at, h=int(statement["checkpoint"]["height"]), accounts=accounts_in(statement), verified=await verify(net, statement, "statement"))
+        told = dict(holder=holder, at=at, t0=began, h=int(statement["checkpoint"]["height"]), accounts=accounts_in(statement), verified=await verify(net, statement, "statement"))
         listed = pick.choice(statement["sets"])["accounts"]
         if holder[0] == "--member" and pick.random() < .5:
             listed.pop(pick.randrange(len(listed)))
@@ -37,6 +42,34 @@ async def work(net) -> None:
         else:
             listed[0][1]["frozen"] ^= True
         net.note("statement", **told, altered=await verify(net, statement, "altered"))
+
+
+async def read_turns(net) -> None:
+    """Asks for turns that have lately run, by their heads."""
+    while await asyncio.sleep(.5) or net.running():
+        heads = {e["id"]: e["rows"][0][-1] for e in net.sent[-2000:] if e["rows"][0][0] == TURN}
+        blocks = (net.chain[h] for h in range(net.top - 20, net.top) if h in net.chain)
+        if ran := [(id, block["h"]) for block in blocks for id, _, codes, _ in block["results"] if id in heads and codes[0] == "0"]:
+            id, height = net.pick.choice(ran)
+            await net.ask(net.anyone(), "turn", f"turns/{heads[id]}?height={height}", Wire.turn, id=id, height=height, sent=net.bodies[id].hex())
+
+
+def judge_turns(answers: list[dict], place: dict, flag, seen: collections.Counter) -> None:
+    for it in (it for it in answers if it["a"] == "turn"):
+        seen["turns read by their heads"] += 1
+        if (it["about"], it["h"], it["body"]) != (it["id"], it["height"], it["sent"]) or not it["sound"] or place[it["id"]][:2] != (it["h"], it["first"]):
+            flag("P3 a read of a turn is not the one that ran", it, body=None, sent=None)
+
+
+def judge_failure(it: dict, zero: float, lasts, flag, seen: collections.Counter) -> None:
+    """A quorum that has been sound since before the close must still have it, and so must answer."""
+    seen["statements that failed"] += 1
+    close = it["at"] / 1000 if it["at"] else it["t0"] - PERIOD_MS / 1000
+    is_kept = zero + 5 < close and it["t"] - close < (HISTORY["closings"] - 1) * PERIOD_MS / 1000
+    if it["code"] not in (ERROR, NO_ANSWER):
+        flag("P3 a read of a statement ends in a way that it must not", it)
+    elif is_kept and lasts(close - 1, it["t"]) == it["t"]:
+        flag("P3 a client got no statement, with a sound quorum", it)
 
 
 def judge(it: dict, times: tuple[int, int], model, flag, seen: collections.Counter) -> None:
@@ -51,12 +84,15 @@ def judge(it: dict, times: tuple[int, int], model, flag, seen: collections.Count
         object_to("differs from the serial ledger", listed=len(got), expected=len(expected) + opened)
     if it["at"] and not times[0] <= it["at"] < times[1]:
         object_to("is of another time", times=times)
-    if it["verified"] not in (0, 7):  # 7: its epoch has ended since
+    if times[0] // PERIOD_MS == times[1] // PERIOD_MS:
+        object_to("is of no close", times=times)
+    seen["statements whose renewal had no answer"] += it["verified"] == NO_ANSWER
+    if it["verified"] not in (DONE, NO_ANSWER):
         object_to("does not verify")
-    if it["altered"] == 0:
-        object_to("verifies after it was altered")
+    if it["altered"] != ERROR:
+        object_to("verifies after it was altered, or is not refused as false")
     seen.update({f"statements of {kind[2:]}s": 1, "statements at a named time": bool(it["at"]), "statements with a hold": any(account[3] for account in expected),
-                 "statements with opened accounts": bool(opened), "altered statements refused": it["altered"] == 1})
+                 "statements with opened accounts": bool(opened), "altered statements refused": it["altered"] == ERROR})
 
 
 def rewrite(change):
@@ -65,7 +101,23 @@ def rewrite(change):
     return plant
 
 
+def fail_each(code: int):
+    def plant(record: list[dict]) -> None:
+        record += [it | dict(k="no statement", code=code) for it in record if it["k"] == "statement"]
+    return plant
+
+
+def swap_turns(record: list[dict]) -> None:
+    record[:] = [it | dict(body="00") if it.get("a") == "turn" else it for it in record]
+
+
 PLANTS = [
+    ("P3 a client got no statement", fail_each(NO_ANSWER)),
+    ("P3 a read of a statement ends in", fail_each(-6)),
+    ("P3 a read of a statement is of no close", rewrite(lambda it: dict(h=it["h"] - 1))),
+    ("P3 a read of a statement does not verify", rewrite(lambda it: dict(verified=EPOCH_HAS_ENDED))),
+    ("P3 a read of a statement verifies after", rewrite(lambda it: dict(altered=EPOCH_HAS_ENDED))),
+    ("P3 a read of a turn", swap_turns),
     ("P3 a read of a statement differs", rewrite(lambda it: dict(accounts=it["accounts"][:-1]))),
     ("P3 a read of a statement differs", rewrite(lambda it: dict(accounts=[[*account[:3], [], account[4]] for account in it["accounts"]]))),
     ("P3 a read of a statement is of another", rewrite(lambda it: dict(h=it["h"] - 1))),

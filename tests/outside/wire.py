@@ -185,6 +185,9 @@ class Wire:
         if tag < 2: return dict(a=("unknown", "pending")[tag])
         if tag == 2: return dict(a="receipt", h=s.int(), first=s.int())
         if tag == 4: return dict(a="expired", epoch=s.int(), by=s.int(), about=s.take(32).hex(), expiry=s.int(), sig=s.take(64).hex())
+        return s.certified()
+    def turn(s): return dict(body=s.take(s.int()).hex()) | s.certified() | dict(a="turn")
+    def certified(s):
         (about, first, outcomes, _), leaf = s.result()
         return dict(s.proof("results", s.path(leaf)), a="certified", about=about, first=first, outcomes=outcomes)
     def account(s):
