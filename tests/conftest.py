@@ -1,7 +1,9 @@
 import json
+import os
 import random
 import shutil
 import subprocess
+import time
 
 import pytest
 from playwright.sync_api import expect, sync_playwright
@@ -32,6 +34,16 @@ def pytest_collection_modifyitems(config, items):
     for item in items:
         if group := sharing_group(item):
             item.add_marker(pytest.mark.xdist_group(group))
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_runtest_protocol():
+    """In `.ci/run`, further processes wait until another stage has ended, and take its cores."""
+    process, cores = os.environ.get("PYTEST_XDIST_WORKER"), os.environ.get("LATER_CORES")
+    if process and cores and int(process.removeprefix("gw")) >= int(os.environ["FIRST_PROCESSES"]):
+        while not os.path.exists(os.environ["LATER_CORES_AFTER"]):
+            time.sleep(1)
+        os.sched_setaffinity(0, map(int, cores.split(",")))
 
 
 def sharing_group(item):

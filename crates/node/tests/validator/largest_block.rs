@@ -169,7 +169,7 @@ async fn a_validator_fills_in_history_across_the_largest_block() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "it takes twice the time and memory of the one above"]
+#[ignore = "it takes twice the time and memory of the one above, so `.ci/run` runs it alone"]
 async fn a_validator_fills_in_history_across_the_largest_of_large_blocks() {
     fill_in_history(Network::planned(4, 1_000, true)).await;
 }
