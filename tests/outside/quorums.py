@@ -1,4 +1,4 @@
-"""Finds who belongs to some quorum whose members all agree with each other, where there are too many quorums to try each."""
+"""Finds the members of all quorums without a conflict, where there are too many to try each."""
 
 import functools
 
