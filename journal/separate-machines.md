@@ -1,4 +1,6 @@
-# Release 0.4.0 on separate machines
+# Separate machines
+
+## The first trial of release 0.4.0
 
 **The questions.** One machine of 32 cores cannot answer these, since 33 flooders or 100 restarts take its cores from the honest validators.
 
@@ -95,3 +97,15 @@ Four cores could not execute the load, and standbys made copies of a quarter of 
 
 Each ran once, with whole records and no violation. So the 13.6 s were mostly the machines', but **this release is slower at that rate,** by about 270 ms in a usual second. Its batches wait 25 ms longer to be sealed, and 66 ms longer
 for a proposal. The [gentle start of bursts](heavy-member.md#what-it-costs) is our guess for the latter.
+
+## Release 0.5.0
+
+**The questions.** One machine can run `national` only at a tenth of its rate, with 16 validators.
+
+1. What do the lines carry when 100 machines all send at once?
+2. With the window, one hold, spreading by the chain's rate and batches by columns, does `national` meet 2 s? If not, is it the lines, the slowest machines, or we?
+3. Is a million a second under 2 s on the same machines?
+4. Do 300 validators meet 1.5 s, and what does a validator take then?
+5. Does the roster keep 100 validators under 2 s beside 33 liars, and with 33 silent?
+
+The first three need 100 machines of 8 cores for their memory, with one more for the heaviest member and one for the replay. The fourth takes 300 of 2 cores, and the last 100 of 4.

@@ -103,8 +103,9 @@ impl Readback {
         self.take_all().await?;
         self.take_record();
         let heights = (self.checker.reached(), self.checker.highest());
-        let fetching =
-            tokio::spawn(fetch(self.client(current)?, heights, until, self.new_queue(1)));
+        // A machine without a validator has memory to spare, and so needs the others only until it has fetched all.
+        let queue = self.new_queue(if current.is_some() { 1 } else { WAITING_STRETCHES });
+        let fetching = tokio::spawn(fetch(self.client(current)?, heights, until, queue));
         self.take_all().await?;
         self.csv.as_mut().map(csv::Writer::flush).transpose()?;
         Ok(fetching.await?.err().map(|error| format!("{error:#}")))
