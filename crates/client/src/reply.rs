@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tallyrun_protocol::{
     CertifiedAccount, CertifiedAssets, CertifiedGuard, CertifiedLine, CertifiedNotice,
     CertifiedPrices, CertifiedTurn, CheckpointProof, PositionsPage, ProofError,
-    api::{Fate, NOTICES_PAGE_BYTES, Status, group::MAX_FATE_BYTES},
+    api::{Fate, PACKED_NOTICES_PAGE_BYTES, Status, group::MAX_FATE_BYTES},
 };
 
 use crate::{
@@ -138,7 +138,7 @@ impl Reply for CertifiedAssets {
 
 impl Reply for Vec<CertifiedNotice> {
     /// A page ends with the notice, and its proof, that fills it.
-    const MAX_BYTES: usize = NOTICES_PAGE_BYTES + 2 * MAX_PART_BYTES;
+    const MAX_BYTES: usize = PACKED_NOTICES_PAGE_BYTES + 2 * MAX_PART_BYTES;
 
     async fn verify(&mut self, verifier: &Verifier) -> Result<(), Unverified> {
         Ok(verifier.verify(self).await?)

@@ -57,6 +57,8 @@ pub const HEIGHT_HEADER: &str = "tallyrun-height";
 pub const PAGE_SIZE: usize = 4 << 20;
 /// The same for a page of notices, by their bytes.
 pub const NOTICES_PAGE_BYTES: usize = 1 << 20;
+/// For a reader that takes it packed. The heaviest member has that many in a second, and may be far from its source.
+pub const PACKED_NOTICES_PAGE_BYTES: usize = 4 << 20;
 
 /// How far a request waits for an envelope to get. When its time is up, the answer is how far the
 /// envelope has got.

@@ -7,12 +7,19 @@ use tallyrun_protocol::{Entry, Envelope};
 
 use crate::{ENVELOPE_WORK, Patience, TurnedBack, queue::Queue};
 
+/// A lead sends an envelope to every other validator, and all its other envelopes wait meanwhile. So a heavy member's
+/// are cut to this in all, which also lets the client spread them evenly, and within each lane's first credit.
+const MOST_WORK_FOR_ALL: u64 = 1_600_000;
+/// Below this, signatures and requests would cost more than the cut saves. It fits into TCP's first round trip.
+const LEAST_CUT: u64 = 16 << 10;
+
 /// Says which entries go into the next envelope, and when: it keeps to the client's [window](Client::window).
 ///
 /// Each item is a group of entries that share an envelope. While any wait, the program calls [`Self::take`] and
 /// [`Self::turned_back`] as often as it likes to sign, and at least ten times a second. It submits through the same client.
 pub struct Batcher<T> {
     queue: Queue<T>,
+    most_work: u64,
 }
 
 /// What an envelope may have, besides what the protocol allows.
@@ -25,7 +32,8 @@ pub struct Shape {
 
 impl<T: AsRef<[Entry]>> Batcher<T> {
     pub fn new(client: Client, patience: Patience) -> Self {
-        Self { queue: Queue::new(client, patience) }
+        let most_work = most_work(client.committee().size());
+        Self { queue: Queue::new(client, patience), most_work }
     }
 
     /// Run it for as long as the batcher is used. It tells counterparties which trades this member signs in a lasting
@@ -52,7 +60,8 @@ impl<T: AsRef<[Entry]>> Batcher<T> {
         let mut filled = None::<Filled>;
         while let Some(first) = self.queue.first().filter(|_| room > 0) {
             let alone = Filled::by(first.as_ref());
-            filled = filled.map(|filled| filled.with(alone)).filter(|filled| filled.fits(shape));
+            let fits = |filled: &Filled| filled.fits(shape, self.most_work);
+            filled = filled.map(|filled| filled.with(alone)).filter(fits);
             if filled.is_none() {
                 filled = Some(alone);
                 envelopes.push(Vec::new());
@@ -67,6 +76,10 @@ impl<T: AsRef<[Entry]>> Batcher<T> {
     pub fn turned_back(&mut self) -> Vec<(T, TurnedBack)> {
         self.queue.turned_back()
     }
+}
+
+fn most_work(validators: usize) -> u64 {
+    (MOST_WORK_FOR_ALL / validators as u64).clamp(LEAST_CUT, ENVELOPE_WORK as u64)
 }
 
 #[derive(Clone, Copy)]
@@ -93,9 +106,9 @@ impl Filled {
         }
     }
 
-    fn fits(self, shape: Shape) -> bool {
+    fn fits(self, shape: Shape, most_work: u64) -> bool {
         self.entries <= shape.most_entries
-            && self.work <= ENVELOPE_WORK as u64
+            && self.work <= most_work
             && self.new_keys + shape.signers <= Envelope::MAX_SIGNERS
     }
 }

@@ -48,6 +48,7 @@ const SURVEY: Duration = Duration::from_secs(1);
 const READY_WITHIN: Duration = Duration::from_secs(120);
 /// No block is dated further ahead of this machine's clock, once a member has its result.
 const CLOCKS_APART: Duration = Duration::from_secs(2);
+pub(crate) const UNCHECKED: &str = "a machine has not finished its check";
 
 /// What this machine is to do.
 pub(crate) struct Part {
@@ -67,7 +68,7 @@ pub(crate) fn play(
     &Ground { genesis, addresses, .. }: &Ground,
     fleet: &Arc<Fleet>,
     mut part: Part,
-    keep: impl FnOnce(&mut Findings) -> Result<()>,
+    keep: impl Fn(&mut Findings) -> Result<()>,
 ) -> Result<Findings> {
     let cores = thread::available_parallelism()?.get();
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
@@ -81,8 +82,11 @@ pub(crate) fn play(
         let ready_ms = if fleet.resumed { None } else { ready(&run, fleet, part.start).await? };
         run.clock = Clock::starting_at(part.start.unwrap_or_else(|| SystemTime::now() + SURVEY));
         let (clock, linger_us) = (run.clock, run.end_us() + part.linger.as_micros() as u64);
-        let findings = conduct(Arc::new(run), genesis, fleet, part, &mut company).await?;
-        let mut findings = Findings { cores, ready_ms, ..findings };
+        let keep = |findings: &mut Findings| {
+            (findings.cores, findings.ready_ms) = (cores, ready_ms);
+            keep(findings)
+        };
+        let mut findings = conduct(Arc::new(run), genesis, fleet, part, &mut company, keep).await?;
         keep(&mut findings)?;
         company.pass(Stage::Checked).await;
         if !company.all_pass(Stage::Checked).await {
@@ -128,6 +132,7 @@ async fn conduct(
     fleet: &Arc<Fleet>,
     part: Part,
     company: &mut Company,
+    keep: impl Fn(&mut Findings) -> Result<()>,
 ) -> Result<Findings> {
     let (mut members, mut sending) = (Vec::new(), Vec::new());
     let cores = thread::available_parallelism()?.get();
@@ -215,6 +220,20 @@ async fn conduct(
         findings.add_member(member.number, diary);
     }
 
+    for (site, cpu_us) in fleet.sites.iter().zip(validators_cpu_us) {
+        if let Some(counters) = watched.counters.remove(&site.id) {
+            let peak_rss_kib = site.process.lock().usage().peak_rss_kib;
+            findings.loads.insert(site.id, Load { cpu_us, peak_rss_kib, counters });
+        }
+    }
+    (findings.progress, findings.lab_cpu_us) = (watched.progress, lab_cpu_us);
+    findings.budget_shares = budget_shares;
+    (findings.rss_kib, findings.reads) = (rss_kib, readers.answered());
+    // The check can take minutes, and the waits should not be lost with a machine that is stopped meanwhile.
+    let unchecked = Violation { promise: Promise::Run, detail: UNCHECKED.into() };
+    findings.verdict.violations.push(unchecked);
+    keep(&mut findings)?;
+
     // Other machines' members may finish later than ours, and the replay must cover them too.
     let mut until = Timestamp(0);
     if let Some(start) = part.start {
@@ -238,16 +257,6 @@ async fn conduct(
     let crashes =
         crashes.chain(failed_clearing).map(|detail| Violation { promise: Promise::Run, detail });
     findings.verdict.violations.extend(crashes);
-
-    for (site, cpu_us) in fleet.sites.iter().zip(validators_cpu_us) {
-        if let Some(counters) = watched.counters.remove(&site.id) {
-            let peak_rss_kib = site.process.lock().usage().peak_rss_kib;
-            findings.loads.insert(site.id, Load { cpu_us, peak_rss_kib, counters });
-        }
-    }
-    (findings.progress, findings.lab_cpu_us) = (watched.progress, lab_cpu_us);
-    findings.budget_shares = budget_shares;
-    (findings.rss_kib, findings.reads) = (rss_kib, readers.answered());
     Ok(findings)
 }
 

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fmt, ops::Range};
 
 use serde::Serialize;
 use tallyrun_net::DelayProfile;
-use tallyrun_protocol::ValidatorId;
+use tallyrun_protocol::{PartyId, ValidatorId};
 use tallyrun_rulebook::Census;
 
 use super::{
@@ -22,6 +22,8 @@ use super::{
     window::Window,
 };
 use crate::liars::Kind;
+
+const SLOWEST_MEMBERS: usize = 20;
 
 #[derive(Debug, Serialize)]
 pub(crate) struct Report {
@@ -92,6 +94,34 @@ pub(crate) struct Report {
     pub marks: Vec<Mark>,
     pub phases: Vec<PhaseFigures>,
     pub timeline: Timeline,
+    /// The slowest first.
+    pub slowest_members: Vec<SlowMember>,
+}
+
+/// Whose wait makes the number, and when.
+#[derive(Debug, Serialize)]
+pub(crate) struct SlowMember {
+    pub member: PartyId,
+    pub home: ValidatorId,
+    pub offered: u64,
+    pub p99_ms: Option<f64>,
+    /// By second.
+    pub timeline_p99_ms: Vec<Option<f64>>,
+}
+
+fn slowest_members(plan: &Plan, window: &Window) -> Vec<SlowMember> {
+    let mut members = Vec::from_iter(window.members().map(|(member, tally)| SlowMember {
+        member,
+        home: plan.home_of(member),
+        offered: tally.offered,
+        p99_ms: tally.wait_ms(990),
+        timeline_p99_ms: Vec::from_iter(
+            window.findings.tallies[&member].iter().map(|second| second.wait_ms(990)),
+        ),
+    }));
+    members.sort_by(|a, b| b.p99_ms.unwrap_or(0.0).total_cmp(&a.p99_ms.unwrap_or(0.0)));
+    members.truncate(SLOWEST_MEMBERS);
+    members
 }
 
 /// During the load.
@@ -275,6 +305,7 @@ impl Report {
                 formula_mib: memory::formula_mib(findings),
                 budget_share: findings.budget_shares.clone(),
             },
+            slowest_members: slowest_members(plan, &window),
         }
     }
 

@@ -7,7 +7,10 @@ use serde::Deserialize;
 use tallyrun_columns::notices::{is_worth_packing, pack};
 use tallyrun_protocol::{
     CertifiedNotice, Digest, Height, Notice, Obligation, PartyId,
-    api::{Code, NOTICES_PAGE_BYTES, PendingInstruction, PendingSide, Problem, Whose},
+    api::{
+        Code, NOTICES_PAGE_BYTES, PACKED_NOTICES_PAGE_BYTES, PendingInstruction, PendingSide,
+        Problem, Whose,
+    },
     codec,
 };
 use tokio::time::timeout_at;
@@ -99,7 +102,8 @@ pub(crate) async fn notices(
     let Caller { shared, address, .. } = &caller;
     let (mut bytes, mut held) = (0, Vec::new());
     let mut page = Filling::until(timeout_ms.deadline());
-    while bytes < NOTICES_PAGE_BYTES {
+    let most_bytes = if packed { PACKED_NOTICES_PAGE_BYTES } else { NOTICES_PAGE_BYTES };
+    while bytes < most_bytes {
         let later = page.items.len() as u64;
         let next = async {
             let Some(found) = notice(&caller, member, from + later, later == 0).await? else {
