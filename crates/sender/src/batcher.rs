@@ -112,3 +112,27 @@ impl Filled {
             && self.new_keys + shape.signers <= Envelope::MAX_SIGNERS
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tallyrun_client::{Config, Verifier};
+    use tallyrun_protocol::{AccountId, Timestamp, Transaction, development};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_heavy_member_s_envelopes_are_smaller_the_more_validators_there_are() {
+        let entry = Entry::new(Transaction::Freeze { account: AccountId(1 << 30) });
+        let shape = Shape { most_entries: 2_000, signers: 1 };
+        let count = (40 << 10) / entry.most_work() as usize;
+        for (validators, envelopes) in [(4, 1), (100, 3)] {
+            let verifier =
+                Verifier::new(&development::genesis(validators, 100, Timestamp(0))).unwrap();
+            let client = Client::new(verifier, Config::new(["http://validator.test"])).unwrap();
+            let mut batcher = Batcher::new(client, Patience::default());
+            batcher.extend(vec![vec![entry.clone()]; count]);
+            let taken = batcher.take(shape);
+            assert_eq!((taken.len(), taken.concat().len()), (envelopes, count));
+        }
+    }
+}

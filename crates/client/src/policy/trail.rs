@@ -35,13 +35,14 @@ pub(crate) struct Delivered {
 
 pub(crate) struct Trail {
     /// The least time from a block to its notice's arrival, since the last move. It includes the difference between the two clocks.
-    usual_age: Option<i64>,
+    usual_age: i64,
+    source: Option<usize>,
     pub ask: Ask,
 }
 
 impl Default for Trail {
     fn default() -> Self {
-        Self { usual_age: None, ask: Ask::Best }
+        Self { usual_age: 0, source: None, ask: Ask::Best }
     }
 }
 
@@ -52,10 +53,10 @@ impl Trail {
         now: u64,
     ) {
         let age = now as i64 - block_time as i64;
-        // If another source is as late as the last, then so is the chain.
-        let has_moved = matches!(self.ask, Ask::Instead { source: left } if left != source);
-        let usual = self.usual_age.filter(|_| !has_moved).map_or(age, |it| age.min(it));
-        self.usual_age = Some(usual);
+        // A new source was asked late, and if it stays as late as the last, then so is the chain.
+        let has_moved = self.source.replace(source) != Some(source);
+        let usual = if has_moved { age } else { age.min(self.usual_age) };
+        self.usual_age = usual;
         let late_ms = if is_full { 0 } else { age - usual };
         self.ask = if is_old && !is_full {
             Ask::Anybody

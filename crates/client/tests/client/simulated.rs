@@ -11,7 +11,7 @@ use tallyrun_protocol::{EpochChange, Genesis, Height, api::HEIGHT_HEADER, codec}
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, DuplexStream, copy, duplex, split},
     sync::Mutex,
-    time::sleep,
+    time::{Instant, sleep, sleep_until},
 };
 
 /// What a connection's buffers hold.
@@ -20,6 +20,8 @@ const BUFFER_BYTES: usize = 256 << 10;
 pub(crate) enum Answer {
     Body(Vec<u8>),
     List(Height, Vec<u8>),
+    /// It is sent once that time has come.
+    At(Instant, Vec<u8>),
     Pruned,
     Never,
 }
@@ -129,6 +131,14 @@ async fn serve(socket: DuplexStream, answer: impl Fn(&str) -> Answer) -> Option<
             Answer::Body(body) => (Response::builder(), body),
             Answer::List(height, body) => {
                 (Response::builder().header(HEIGHT_HEADER, height.0), body)
+            }
+            Answer::At(due, body) => {
+                tokio::spawn(async move {
+                    sleep_until(due).await;
+                    let mut stream = respond.send_response(Response::new(()), false).ok()?;
+                    stream.send_data(Bytes::from(body), true).ok()
+                });
+                continue;
             }
             Answer::Pruned => {
                 (Response::builder().status(410), br#"{"code":"pruned","message":""}"#.to_vec())
