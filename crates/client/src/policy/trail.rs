@@ -4,6 +4,8 @@
 //! next notice, since it is near. So the follower goes by the age of what it gets, and leaves a source whose news is
 //! older than it used to be.
 
+use std::mem;
+
 /// Results come this much sooner or later from one block to the next.
 const LATE_MS: i64 = 400;
 /// A busy member has a notice in every block, and the next comes within this time.
@@ -37,12 +39,14 @@ pub(crate) struct Trail {
     /// The least time from a block to its notice's arrival, since the last move. It includes the difference between the two clocks.
     usual_age: i64,
     source: Option<usize>,
+    /// The last page's block time, and when it came.
+    last: (u64, u64),
     pub ask: Ask,
 }
 
 impl Default for Trail {
     fn default() -> Self {
-        Self { usual_age: 0, source: None, ask: Ask::Best }
+        Self { usual_age: 0, source: None, last: (0, 0), ask: Ask::Best }
     }
 }
 
@@ -57,13 +61,16 @@ impl Trail {
         let has_moved = self.source.replace(source) != Some(source);
         let usual = if has_moved { age } else { age.min(self.usual_age) };
         self.usual_age = usual;
-        let late_ms = if is_full { 0 } else { age - usual };
-        self.ask = if is_old && !is_full {
+        // A liar can fill its pages too, and send them slowly.
+        let (last_time, last_at) = mem::replace(&mut self.last, (block_time, now));
+        let gains = is_full && 2 * block_time.saturating_sub(last_time) >= 3 * (now - last_at);
+        let late_ms = age - usual;
+        self.ask = if gains {
+            Ask::Again { source, others_from: u64::MAX }
+        } else if is_old {
             Ask::Anybody
         } else if late_ms > LATE_MS {
             Ask::Instead { source }
-        } else if is_full {
-            Ask::Again { source, others_from: u64::MAX }
         } else {
             Ask::Again { source, others_from: now + (LATE_MS + BLOCK_MS - late_ms) as u64 }
         };
@@ -102,12 +109,16 @@ mod tests {
     }
 
     #[test]
-    fn old_notices_keep_their_source_only_while_its_pages_are_full() {
+    fn old_notices_keep_their_source_only_while_its_pages_are_full_and_gain_on_the_chain() {
         let mut trail = Trail::default();
         let page = Delivered { source: 3, block_time: CHAIN_CLOCK, is_full: true, is_old: true };
         trail.note(page, 100);
         assert_eq!(trail.ask, Ask::Again { source: 3, others_from: u64::MAX });
-        trail.note(Delivered { is_full: false, ..page }, 200);
+        trail.note(Delivered { block_time: CHAIN_CLOCK + 1_000, ..page }, 700);
+        assert_eq!(trail.ask, Ask::Again { source: 3, others_from: u64::MAX });
+        trail.note(Delivered { block_time: CHAIN_CLOCK + 2_200, ..page }, 1_800);
+        assert_eq!(trail.ask, Ask::Anybody);
+        trail.note(Delivered { block_time: CHAIN_CLOCK + 9_000, is_full: false, ..page }, 1_900);
         assert_eq!(trail.ask, Ask::Anybody);
     }
 }
