@@ -4,7 +4,7 @@
 are asked, a gap of 3 s, envelopes that expired, and a tenth of its share for the TCP flow beside it. We had blamed the busy machine, and the links' habit of calling a line free.
 
 **The answer.** The links send again only the shards that were lost, and keep a line slowed once it has been full. A validator admits what keeps its line just busy. And on a full
-line the protocol stops saying what is already on its way. [The links' page](../crates/net/README.md) and [the architecture](../crates/admission/README.md#the-room) have the rules.
+line the protocol stops saying what is already on its way. [The links' page](../crates/net/README.md) and [the architecture](../crates/admission/README.md#capacity) have the rules.
 
 ## What the traces showed
 

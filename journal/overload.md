@@ -5,7 +5,7 @@ the same with large forks of their lanes. And admission had grown to eleven limi
 
 **The answer.** A leader orders on trust only about what a lane has lately carried, and on full lines only what one quorum holds. A validator under overload admits
 only as fast as it gets results. One rule shares every scarce thing. [The protocol](../crates/consensus/README.md#3-what-one-lane-can-cost-the-others-is-bounded) and
-[the architecture](../crates/admission/README.md#the-room) have the rules.
+[the architecture](../crates/admission/README.md#capacity) have the rules.
 
 **Since then,** [the window for lines follows their queue, and a giant floods only once](full-lines.md). That page has newer figures, and [`experiments/overload`](../experiments/overload) most of the rules that lost.
 

@@ -10,7 +10,7 @@ State: fixed
 refused most leads with `backlog`, "execution lags", although they had little left to execute.
 
 A validator takes execution to be short for 5 s after a committed block has waited 250 ms, and then lets its lane take only about twice what it
-has lately had results for ([the room](../../crates/admission/README.md#the-room)). The blocks that it replays at a start counted too. So any replay of over 250 ms began
+has lately had results for ([the room](../../crates/admission/README.md#capacity)). The blocks that it replays at a start counted too. So any replay of over 250 ms began
 such a time, just when the lane had no recent results and the members had seconds of envelopes to send. Those go oldest first, so the new ones of the heaviest
 members came last. The second restart has 35 s of blocks to replay, and the first only 10.
 
