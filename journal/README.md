@@ -13,7 +13,7 @@ Read in this order, they lead from the design to what went wrong with it.
 |---|---|---|
 | 1 | [The ordering core](ordering-core.md) | Count message delays before writing code. A model gave textbook HotStuff 3.2 s, where the limit is 2. |
 | 2 | [Executing ahead](executing-ahead.md) | One round of signatures can both commit a block and certify its result. |
-| 3 | [The executor](executor.md) | With one hot account, textbook Block-STM is slower than a serial loop. A debit that reads nothing mends that. |
+| 3 | [The executor](executor.md) | With one hot account, textbook Block-STM is slower than a serial loop. A debit that reads nothing fixes that. |
 | 4 | [The links](links.md) | With one packet in a thousand lost and a third of the validators dead, TCP made members wait 12.5 s. |
 | 5 | [Liveness](liveness.md) | **A failure.** We added one heuristic for each scripted liar, and liars who had read the code used two of them to halt the network for ten minutes. |
 | 6 | [The simulator](simulator.md) | A test that waits for a fork finds little. One that audits every honest signature finds the broken rule at once. |
@@ -49,7 +49,7 @@ All other decisions follow, by subject. [The bugs](bugs/README.md) have an index
 | [Junk in a lane](junk.md) | A lane may carry only as many bytes as its paid ones have earned. |
 | [Epochs](epochs.md) | To change the validators, a fresh core goes on from a closing block as if that were a genesis. |
 | [Disks in doubt](disks-in-doubt.md) | A date and a file's time of birth tell a backup from a restart, at the price of an operator's word after a long outage of nearly all. |
-| [Testing the fixes of 0.4.1](testing-the-fixes-of-0.4.1.md) | What each tester found, what the fixes cost, and the leads that are left. |
+| [Testing the fixes of 0.4.1](testing-the-fixes-of-0.4.1.md) | What each tester found, what the fixes cost, and the unconfirmed suspicions that are left. |
 | [Attacking turns](attacking-turns.md) | What a thief, a rival copy and a liar could and could not do to turns, ids and the tools that send them. |
 | [Young images and retired keys](young-images-and-retired-keys.md) | No rule can tell them from the originals, so both stay limits. |
 | [Retired keys](retired-keys.md) | An epoch that has ended is proven by hashes alone, along a skip list of checkpoints. |
@@ -203,10 +203,10 @@ it, so many of its mechanisms have been replaced.
 The commits between 732dbe8 and 150b927 were folded into the latter. A figure that names a commit which this repository
 does not have was measured on one of those.
 
-[The glossary](../docs/start/glossary.md) defines the terms. Several figures in one cell, separated by semicolons or slashes,
+[The glossary](../docs/start/glossary.md) defines the terms. What it calls a client's primary and local validator, these pages call its *lead* and its *home*. Several figures in one cell, separated by semicolons or slashes,
 are separate runs of the same thing. Bold marks the row that was chosen, or a figure that missed its aim. A name such as
 `crash-third` is a file in [`scenarios/`](../scenarios), which `tallyrun-lab run` plays with real processes. A
-*forecast* is the same ordering code in simulated time, with processors that cost nothing. P1 to P9 are [the
+*forecast* is the same ordering code in simulated time, with processors that cost nothing. P1 to P13 are [the
 promises](../docs/start/promises.md).
 
 Two kinds of machine recur, both virtual and with 32 cores. The **Xeon** has AVX-512 IFMA, with which the first version
