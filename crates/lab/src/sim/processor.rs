@@ -82,8 +82,8 @@ impl Thread {
                 others.push(event);
                 continue;
             };
-            let decoding =
-                self.prices.message + self.prices.byte * codec::encoded_len(message) as u32;
+            let bytes = if self.prices.byte.is_zero() { 0 } else { codec::encoded_len(message) };
+            let decoding = self.prices.message + self.prices.byte * bytes as u32;
             let (from, checking) = (
                 *from,
                 self.turns.price(message.most_pairings(), self.prices.pairing).unwrap_or_default(),
