@@ -275,7 +275,10 @@ impl Directory {
 
     /// A standby says that it has rescued an envelope from the lead. That is known a second before any result.
     pub(super) fn note_rescue(&mut self, lead: &Attempt, rescuer: usize, now: u64) {
-        let is_news = !self.is_lost(lead) && !self.records[lead.validator].standing.is_paused(now);
+        let Record { standing, envelopes, .. } = &self.records[lead.validator];
+        // A word is scarce, and after a trial there is nothing to move.
+        let is_trial = *envelopes == 1 && self.is_on_trial(lead.validator, now);
+        let is_news = !is_trial && !self.is_lost(lead) && !standing.is_paused(now);
         let validators = self.len();
         if is_news && self.records[rescuer].standing.speak(validators, now) {
             self.records[lead.validator].standing.accuse(rescuer, now);
@@ -287,6 +290,14 @@ impl Directory {
                 self.lead_was_passed = true;
             }
         }
+    }
+
+    pub(super) fn has_served(&self, lead: usize) -> bool {
+        self.records[lead].standing.has_served()
+    }
+
+    fn is_on_trial(&self, lead: usize, now: u64) -> bool {
+        self.wariness.is_wary(now) && !self.has_served(lead)
     }
 
     /// The best lead for what is taken from this one. If its word is true it is at work, and if not, nothing is lost.
@@ -350,8 +361,9 @@ impl Directory {
         let reputable = candidates.clone().filter(|&lead| self.is_reputable(lead, now));
         let is_ready = |&lead: &usize| {
             let Record { standing, envelopes, burden, .. } = &self.records[lead];
-            (!standing.is_on_probation() || *envelopes == 0)
-                && (keeps_order || burden.has_room(now))
+            let takes_one =
+                standing.is_on_probation() || !keeps_order && self.is_on_trial(lead, now);
+            (!takes_one || *envelopes == 0) && (keeps_order || burden.has_room(now))
         };
         let mut ready = reputable.clone().filter(is_ready);
         let weight = |&lead: &usize| self.records[lead].burden.weight(now);
@@ -469,7 +481,7 @@ impl Directory {
         let (first, count) = (wariness.lot.unwrap_or(0) as usize % records.len(), records.len());
         let turn = |place: usize| (place + first) % count;
         nearest_first.sort_by_key(|&it| (it != *home, records[it].round_trip_ms, turn(it)));
-        wariness.draw(nearest_first, |place| records[place].standing.last_sitting_ms());
+        wariness.draw(nearest_first, |place| &records[place].standing);
     }
 }
 

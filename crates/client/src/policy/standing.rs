@@ -42,20 +42,14 @@ pub enum Fault {
 pub(super) struct Standing {
     failure: Penalty,
     sitting: Penalty,
-    trust: Trust,
+    /// After a penalty or an accusation it leads one envelope at a time, until one has its result.
+    is_on_probation: bool,
+    /// Whether it has ever had an envelope ordered without a fault.
+    has_served: bool,
     /// When a standby said that it sits, and which. It leads nothing new until a result tells.
     accusation: Option<(u64, usize)>,
     /// Its own word against a lead counts again only from this time.
     is_heeded_from: u64,
-}
-
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-enum Trust {
-    #[default]
-    Untried,
-    /// After a penalty or an accusation it leads one envelope at a time, until one has its result.
-    OnProbation,
-    Earned,
 }
 
 #[derive(Default)]
@@ -83,23 +77,28 @@ impl Standing {
             _ => (&mut self.failure, &FAILURES),
         };
         let for_ms = (asked >= penalty.until).then(|| penalty.impose(ladder, now))?;
-        self.trust = Trust::OnProbation;
+        self.is_on_probation = true;
         Some(for_ms)
     }
 
     /// It has led an envelope, which it was given at `asked`, without a fault.
     pub(super) fn credit(&mut self, asked: u64) {
         if !self.is_avoided(asked) && self.accuser_since(asked).is_none() {
-            self.trust = Trust::Earned;
+            self.is_on_probation = false;
+            self.has_served = true;
         }
     }
 
     pub(super) fn has_delivered(&self) -> bool {
-        self.trust == Trust::Earned
+        self.has_served && !self.is_on_probation
+    }
+
+    pub(super) fn has_served(&self) -> bool {
+        self.has_served
     }
 
     pub(super) fn is_on_probation(&self) -> bool {
-        self.trust == Trust::OnProbation
+        self.is_on_probation
     }
 
     pub(super) fn is_avoided(&self, now: u64) -> bool {
@@ -126,7 +125,7 @@ impl Standing {
 
     pub(super) fn accuse(&mut self, standby: usize, now: u64) {
         self.accusation = Some((now, standby));
-        self.trust = Trust::OnProbation;
+        self.is_on_probation = true;
     }
 
     /// That standby's word has proved false.
