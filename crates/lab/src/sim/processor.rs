@@ -16,7 +16,7 @@ use tallyrun_net::Budget;
 use tallyrun_node::Turns;
 use tallyrun_protocol::{Aggregate, Digest, ValidatorId, bls, codec};
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Prices {
     pub pairing: Duration,
     pub signing: Duration,
@@ -73,17 +73,20 @@ impl Thread {
         self.free_at.as_millis() as u64
     }
 
-    /// Begins a turn. Messages join their senders' queues, and the other events are returned.
+    /// Begins a turn. Messages join their senders' queues, unless they take no time. All else is returned.
     pub(crate) fn wake(&mut self, now_ms: u64, arrived: Vec<Event>) -> Vec<Event> {
         self.free_at = self.free_at.max(Duration::from_millis(now_ms));
+        if self.prices == Prices::default() {
+            return in_turns(arrived);
+        }
         let mut others = Vec::new();
         for event in arrived {
             let Event::Message { from, message, .. } = &event else {
                 others.push(event);
                 continue;
             };
-            let bytes = if self.prices.byte.is_zero() { 0 } else { codec::encoded_len(message) };
-            let decoding = self.prices.message + self.prices.byte * bytes as u32;
+            let decoding =
+                self.prices.message + self.prices.byte * codec::encoded_len(message) as u32;
             let (from, checking) = (
                 *from,
                 self.turns.price(message.most_pairings(), self.prices.pairing).unwrap_or_default(),
@@ -95,6 +98,7 @@ impl Thread {
 
     /// The next message of this turn, with its sender and what to pass to [`Self::handled`].
     pub(crate) fn next(&mut self) -> Option<(ValidatorId, (Event, Duration))> {
+        (self.prices != Prices::default()).then_some(())?;
         self.turns.next(self.origin + self.free_at)
     }
 
@@ -118,6 +122,7 @@ impl Thread {
 
     /// When a waiting message can next be handled.
     pub(crate) fn next_turn_ms(&self) -> Option<u64> {
+        (self.prices != Prices::default()).then_some(())?;
         let now = self.origin + self.free_at;
         let turn = self.turns.next_turn(now)?;
         Some((turn - self.origin).as_millis() as u64 + u64::from(turn > now))
@@ -129,6 +134,31 @@ impl Thread {
         self.free_at += spent[0] + spent[1];
         spent
     }
+}
+
+/// The order that the queues give when nothing takes time: the other events, and then a message of each sender in turn.
+fn in_turns(mut arrived: Vec<Event>) -> Vec<Event> {
+    if arrived.len() < 2 {
+        return arrived;
+    }
+    let mut senders = Vec::<(ValidatorId, usize)>::new();
+    let turn = |event: &Event| {
+        let Event::Message { from, .. } = *event else { return (0, 0) };
+        let place = senders.iter().position(|&(sender, _)| sender == from).unwrap_or_else(|| {
+            senders.push((from, 0));
+            senders.len() - 1
+        });
+        senders[place].1 += 1;
+        (senders[place].1, place)
+    };
+    let mut turns = Vec::from_iter(arrived.iter().map(turn));
+    // A turn has few events, and nearly all are in their places.
+    for nth in 1..arrived.len() {
+        let place = turns[..nth].partition_point(|&earlier| earlier <= turns[nth]);
+        turns[place..=nth].rotate_right(1);
+        arrived[place..=nth].rotate_right(1);
+    }
+    arrived
 }
 
 struct Metered {
