@@ -311,6 +311,22 @@ impl Directory {
         began >= lead.began + REACH_MS && height < block.height
     }
 
+    /// Notes how long the lead has taken, with the way back. If standbys had to step in, a quicker one may take its place.
+    pub(super) fn time(&mut self, lead: &Attempt, block: Ordered, was_rescued: bool, now: u64) {
+        let Record { standing, round_trip_ms, .. } = &mut self.records[lead.validator];
+        standing.time(lead.began, block.at.saturating_sub(lead.began) + *round_trip_ms / 2);
+        if !was_rescued {
+            return;
+        }
+        let rivals = self.nearest_first.iter().filter(|&&it| !self.is_avoided(it, now));
+        let least_ms = rivals.filter_map(|&it| self.records[it].standing.mean_delay_ms()).min();
+        if least_ms.is_some_and(|ms| self.records[lead.validator].standing.compare(ms, now)) {
+            tracing::info!(validator = lead.validator, "leaving a lead for a quicker one");
+            self.wariness.note_outpacing(now);
+            self.sort();
+        }
+    }
+
     /// The lead has sat on an envelope.
     pub(super) fn convict(&mut self, lead: &Attempt, now: u64) {
         let Attempt { validator, began, .. } = *lead;

@@ -4,6 +4,9 @@
 //! *sits* on envelopes delays them by a second before anybody can tell. A p99 allows that once in some minutes, so
 //! that penalty grows until the lead is as good as gone. It starts low because an honest lead that is cut off from
 //! the others looks the same.
+//!
+//! A lead can also be always a little slow, as one is whose lane the voters distrust. No single envelope shows that,
+//! but a quicker lead does, which *outpaces* it. That is no fault, and costs it only its place in the order.
 
 /// How long a validator is avoided after each fault of a kind.
 struct Ladder {
@@ -24,6 +27,11 @@ pub(super) const MEMORY_MS: u64 = 600_000;
 const UNHEEDED_MS: u64 = 20_000;
 /// By then a rescued envelope has its result, which tells whether its lead was at fault.
 pub(super) const PAUSE_MS: u64 = 2_500;
+/// A lead's mean delay follows about so many envelopes, and counts once it is of the second number.
+const TIMED_ENVELOPES: u64 = 128;
+const FEWEST_TIMED: u64 = 16;
+/// Honest leads at one distance differ by less. A lane that must be acknowledged takes twice this much longer.
+const OUTPACED_MS: u64 = 150;
 
 /// Why a validator is avoided.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,6 +58,16 @@ pub(super) struct Standing {
     accusation: Option<(u64, usize)>,
     /// Its own word against a lead counts again only from this time.
     is_heeded_from: u64,
+    delays: Delays,
+    times_outpaced: u32,
+}
+
+/// Of the envelopes that it was given after it last sat or was outpaced.
+#[derive(Default)]
+struct Delays {
+    since: u64,
+    total_ms: u64,
+    count: u64,
 }
 
 #[derive(Default)]
@@ -78,6 +96,9 @@ impl Standing {
         };
         let for_ms = (asked >= penalty.until).then(|| penalty.impose(ladder, now))?;
         self.is_on_probation = true;
+        if fault == Fault::Overtaken {
+            self.delays = Delays { since: now, ..Delays::default() };
+        }
         Some(for_ms)
     }
 
@@ -112,6 +133,43 @@ impl Standing {
     /// Zero for one that has never sat.
     pub(super) fn last_sitting_ms(&self) -> u64 {
         self.sitting.length_ms
+    }
+
+    /// Of two leads, the one with the lower rank comes first.
+    pub(super) fn rank(&self) -> (u64, u32) {
+        (self.sitting.length_ms, self.times_outpaced)
+    }
+
+    pub(super) fn is_outpaced(&self) -> bool {
+        self.times_outpaced > 0
+    }
+
+    pub(super) fn time(&mut self, asked: u64, delay_ms: u64) {
+        let Delays { since, total_ms, count } = &mut self.delays;
+        if asked < *since {
+            return;
+        }
+        if *count == TIMED_ENVELOPES {
+            *total_ms -= *total_ms / TIMED_ENVELOPES;
+        } else {
+            *count += 1;
+        }
+        *total_ms += delay_ms;
+    }
+
+    pub(super) fn mean_delay_ms(&self) -> Option<u64> {
+        let Delays { total_ms, count, .. } = self.delays;
+        (count >= FEWEST_TIMED).then(|| total_ms / count)
+    }
+
+    /// Returns whether another lead's mean delay outpaces it.
+    pub(super) fn compare(&mut self, other_ms: u64, now: u64) -> bool {
+        let is_outpaced = self.mean_delay_ms().is_some_and(|ms| ms >= other_ms + OUTPACED_MS);
+        if is_outpaced {
+            self.times_outpaced += 1;
+            self.delays = Delays { since: now, ..Delays::default() };
+        }
+        is_outpaced
     }
 
     /// Who has accused it of sitting on what it had at that time.

@@ -35,6 +35,10 @@ impl Wariness {
         self.alert(now);
     }
 
+    pub(super) fn note_outpacing(&mut self, now: u64) {
+        self.until = self.until.max(now + MEMORY_MS);
+    }
+
     pub(super) fn alert(&mut self, now: u64) {
         self.alert_until = now + ALERT_MS;
     }
@@ -52,7 +56,7 @@ impl Wariness {
         self.is_wary(now).then_some(&self.order)
     }
 
-    /// The home stays first. Those that have sat go to the back, so that no honest lead is left for one of them.
+    /// The home stays first, unless it is outpaced. Those that have sat go to the back, so that no honest lead is left for one of them.
     /// One that has sat on its trial has cost little, so it uses up no place.
     pub(super) fn draw<'a>(
         &mut self,
@@ -69,7 +73,8 @@ impl Wariness {
             let drawn = nth + next_lot(&mut lot) as usize % (reach - nth);
             others[nth..=drawn].rotate_right(1);
         }
-        others.sort_by_key(|&place| standing(place).last_sitting_ms());
+        let fixed = usize::from(!standing(nearest_first[0]).is_outpaced());
+        self.order[fixed..].sort_by_key(|&place| standing(place).rank());
     }
 }
 
