@@ -59,16 +59,20 @@ impl Replay {
     }
 
     fn begin(&mut self, bytes: u64, gives_up: u64, now: u64) -> Delivery {
+        let terms = self.terms(bytes, gives_up, now);
+        Delivery::new(terms, &mut self.directory, now)
+    }
+
+    fn terms(&mut self, bytes: u64, gives_up: u64, now: u64) -> Terms {
         let (max_faulty, lot) = (self.max_faulty, self.lots.next().unwrap());
-        let terms = Terms {
+        Terms {
             bytes,
             max_faulty,
             expires: now / 60_000 * 60_000 + 60_000,
             gives_up,
             lot,
             keeps_order: false,
-        };
-        Delivery::new(terms, &mut self.directory, now)
+        }
     }
 
     fn run(&mut self, now: u64, command: &[&str]) -> String {
@@ -127,9 +131,12 @@ impl Replay {
                 let (delivery, _) = self.named.remove(name).unwrap();
                 self.settle(vec![delivery], ordered(block), now)
             }
-            ["leads", count, bytes] => {
+            [kind @ ("leads" | "turns"), count, ref bytes @ ..] => {
+                let bytes = bytes.first().map_or(100, |bytes| number(bytes));
                 let leads = (0..number(count)).map(|_| {
-                    let mut delivery = self.begin(number(bytes), u64::MAX, now);
+                    let terms = self.terms(bytes, u64::MAX, now);
+                    let terms = Terms { keeps_order: kind == "turns", ..terms };
+                    let mut delivery = Delivery::new(terms, &mut self.directory, now);
                     let begun = delivery.poll(&mut self.directory, now);
                     self.unnamed.push(delivery);
                     begun.first().map_or("-".into(), |lead| lead.validator.to_string())
