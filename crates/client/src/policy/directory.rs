@@ -171,6 +171,9 @@ impl Directory {
     /// sends nothing to a validator until that has answered. The nearest are pinged a tick before the verdict,
     /// so that their answers come with it.
     pub fn tick(&mut self, now: u64) -> Tick {
+        if self.records.iter_mut().any(|record| record.standing.forget_outpacing(now)) {
+            self.sort();
+        }
         let mut lead_fell_silent = false;
         let mut lead_is_in_doubt = false;
         let mut silent_since = None;
@@ -319,7 +322,7 @@ impl Directory {
             return;
         }
         let rivals = self.nearest_first.iter().filter(|&&it| !self.is_avoided(it, now));
-        let least_ms = rivals.filter_map(|&it| self.records[it].standing.mean_delay_ms()).min();
+        let least_ms = rivals.filter_map(|&it| self.records[it].standing.mean_delay_ms(now)).min();
         if least_ms.is_some_and(|ms| self.records[lead.validator].standing.compare(ms, now)) {
             tracing::info!(validator = lead.validator, "leaving a lead for a quicker one");
             self.wariness.note_outpacing(now);

@@ -6,7 +6,7 @@
 //! the others looks the same.
 //!
 //! A lead can also be always a little slow, as one is whose lane the voters distrust. No single envelope shows that,
-//! but a quicker lead does, which *outpaces* it. That is no fault, and costs it only its place in the order.
+//! but a quicker lead does, which *outpaces* it. That is no fault, and costs it only its place in the order, for ten minutes.
 
 /// How long a validator is avoided after each fault of a kind.
 struct Ladder {
@@ -30,6 +30,8 @@ pub(super) const PAUSE_MS: u64 = 2_500;
 /// A lead's mean delay follows about so many envelopes, and counts once it is of the second number.
 const TIMED_ENVELOPES: u64 = 128;
 const FEWEST_TIMED: u64 = 16;
+/// After this long without an envelope it no longer counts, since the whole chain may have become slower.
+const TIMELY_MS: u64 = 15_000;
 /// Honest leads at one distance differ by less. A lane that must be acknowledged takes twice this much longer.
 const OUTPACED_MS: u64 = 150;
 
@@ -59,13 +61,15 @@ pub(super) struct Standing {
     /// Its own word against a lead counts again only from this time.
     is_heeded_from: u64,
     delays: Delays,
-    times_outpaced: u32,
+    outpaced_at: Option<u64>,
 }
 
 /// Of the envelopes that it was given after it last sat or was outpaced.
 #[derive(Default)]
 struct Delays {
     since: u64,
+    /// When it was given the last of them.
+    latest: u64,
     total_ms: u64,
     count: u64,
 }
@@ -136,19 +140,28 @@ impl Standing {
     }
 
     /// Of two leads, the one with the lower rank comes first.
-    pub(super) fn rank(&self) -> (u64, u32) {
-        (self.sitting.length_ms, self.times_outpaced)
+    pub(super) fn rank(&self) -> (u64, Option<u64>) {
+        (self.sitting.length_ms, self.outpaced_at)
     }
 
     pub(super) fn is_outpaced(&self) -> bool {
-        self.times_outpaced > 0
+        self.outpaced_at.is_some()
+    }
+
+    /// Returns whether it has just got its place back.
+    pub(super) fn forget_outpacing(&mut self, now: u64) -> bool {
+        self.outpaced_at.take_if(|at| now >= *at + MEMORY_MS).is_some()
     }
 
     pub(super) fn time(&mut self, asked: u64, delay_ms: u64) {
-        let Delays { since, total_ms, count } = &mut self.delays;
+        let Delays { since, latest, total_ms, count } = &mut self.delays;
         if asked < *since {
             return;
         }
+        if asked > *latest + TIMELY_MS {
+            (*total_ms, *count) = (0, 0);
+        }
+        *latest = asked.max(*latest);
         if *count == TIMED_ENVELOPES {
             *total_ms -= *total_ms / TIMED_ENVELOPES;
         } else {
@@ -157,16 +170,16 @@ impl Standing {
         *total_ms += delay_ms;
     }
 
-    pub(super) fn mean_delay_ms(&self) -> Option<u64> {
-        let Delays { total_ms, count, .. } = self.delays;
-        (count >= FEWEST_TIMED).then(|| total_ms / count)
+    pub(super) fn mean_delay_ms(&self, now: u64) -> Option<u64> {
+        let Delays { latest, total_ms, count, .. } = self.delays;
+        (count >= FEWEST_TIMED && now <= latest + TIMELY_MS).then(|| total_ms / count)
     }
 
     /// Returns whether another lead's mean delay outpaces it.
     pub(super) fn compare(&mut self, other_ms: u64, now: u64) -> bool {
-        let is_outpaced = self.mean_delay_ms().is_some_and(|ms| ms >= other_ms + OUTPACED_MS);
+        let is_outpaced = self.mean_delay_ms(now).is_some_and(|ms| ms >= other_ms + OUTPACED_MS);
         if is_outpaced {
-            self.times_outpaced += 1;
+            self.outpaced_at = Some(now);
             self.delays = Delays { since: now, ..Delays::default() };
         }
         is_outpaced
