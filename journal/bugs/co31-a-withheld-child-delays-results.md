@@ -6,11 +6,11 @@ State: open
 
 **How it shows.** Among seven validators, the results of an honest leader's block came 2.6Δ after its view, where `docs/internals/liveness.md` allows 2.2Δ. Nothing is lost.
 
-**Cause.** Two liars, next to the honest majority, completed the next view within 10 ms, and kept that view's block from one honest validator. That validator saw the QC of the honest block, and then the liar's QC, before it had
-either block. It keeps only the highest QC. So when the honest block came it could not endorse it, and first had to fetch the liar's block, which took a round trip. The liars withheld their own endorsements, so the certificate waited for it.
+**Cause.** Two liars, next to three honest validators, completed the honest leader's view and then one of their own within 120 ms. The two far validators got the honest block, but not the liar's, and never formed the honest block's QC. One of them
+saw the later QC before it had voted, so the other had only four votes of the five. Only the liar's block then showed them that its parent has a QC, and to fetch it took a round trip. The liars withheld their own endorsements, so the certificate waited for those two.
 
-**Why it is open.** The remedy is to keep the QCs of the last few views until their blocks arrive. That changes how blocks enter the tree, and has not been tried.
+**Why it is open.** Those who have a QC would have to send it to everybody, which doubles the messages of a view. Or f+1 endorsements could stand for the QC that they imply, which changes a rule of safety.
 
 **Test.** `sim-withheld-child` in `.ci/seeds`, which is expected to fail.
 
-**What has been tried.** Keeping a QC that arrives early did not mend seed 592 (`experiments/run early-qcs/keep`).
+**What has been tried.** Keeping a QC that arrives early did not mend seed 592 (`experiments/run early-qcs/keep`), since in that seed the QC never arrives.

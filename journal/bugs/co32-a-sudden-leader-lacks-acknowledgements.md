@@ -11,4 +11,6 @@ leader after them proposed before any acknowledgement had reached it. Each such 
 
 **Why it is open.** Acknowledgements to everybody would cost n² messages in each view. They go to everybody only once a lane is overdue, which keeps the lease's bound.
 
-**Test.** There is none. That seed took another course once five failed views gave the turn to the rotation, and its strategy did not show the bug in other networks.
+To send them to everybody after a failed view would be too late, since the views can all fail within one message delay. And the leader cannot wait for them, because the voters' timers leave it no time to spare.
+
+**Test.** `the_leader_after_three_views_that_fail_at_once_has_the_acknowledgements`, among the transcripts of consensus, is expected to fail. The seed took another course once five failed views gave the turn to the rotation.

@@ -84,6 +84,30 @@ fn a_voter_acknowledges_a_lane_that_is_beyond_its_trust_and_no_other() {
     assert_eq!(acknowledged(&mut s), [2]);
 }
 
+/// Whether the leader after so many views, which all fail at once, has heard of a lane that needs acknowledgements.
+fn sudden_leader_was_told(failed_views: u64) -> bool {
+    let mut s = Stage::with_roster();
+    send(&mut s, 7, Tip::START, 2 * TRUSTED);
+    assert_eq!(acknowledged(&mut s), [7]);
+    let acks = s.sent().filter(|(_, message)| matches!(message, Message::LaneAcks(_)));
+    let told = Vec::from_iter(acks.flat_map(|(to, _)| to.to_vec()));
+    let next = s.view() + failed_views;
+    s.show(1, s.certificates(&s.tip, Some(next - 1)));
+    assert_eq!(s.view(), next);
+    told.contains(&s.status().leaders[0])
+}
+
+#[test]
+fn the_leader_after_two_views_that_fail_at_once_has_the_acknowledgements() {
+    assert!(sudden_leader_was_told(2));
+}
+
+#[test]
+#[should_panic(expected = "known issue CO32")]
+fn the_leader_after_three_views_that_fail_at_once_has_the_acknowledgements() {
+    assert!(sudden_leader_was_told(3), "known issue CO32");
+}
+
 /// The block may fail, and the next leader then finds the whole lane beyond its trust.
 #[test]
 fn a_voter_goes_on_acknowledging_what_only_an_uncertified_block_has_ordered() {
