@@ -11,12 +11,12 @@ use crate::free_slots::bits_of;
 use crate::memory::prefetch;
 use crate::page_tree::Slot;
 
-/// An array grows all at once, so there are several, and none is large enough to hold up a block.
+/// An array grows all at once, so there are several. They fill equally fast, so each has [sizes](Array::buckets_at)
+/// of its own, and no block has to wait for more than one of them.
 const ARRAYS: usize = 16;
 const PER_BUCKET: usize = 7;
 
 /// A key can have several slots. Only part of its hash is kept, so the caller must look into each.
-#[derive(Default)]
 pub(crate) struct SlotTable {
     arrays: [Array; ARRAYS],
     /// Secret, because members choose the keys. It affects speed alone.
@@ -27,6 +27,10 @@ pub(crate) struct SlotTable {
 struct Array {
     buckets: Vec<Bucket>,
     len: usize,
+    /// Its place among the arrays.
+    number: usize,
+    /// How often it has been doubled.
+    level: u32,
 }
 
 /// One line of the cache, which is searched without a branch.
@@ -52,9 +56,10 @@ impl Bucket {
     }
 }
 
-impl Default for Array {
+impl Default for SlotTable {
     fn default() -> Self {
-        Self { buckets: vec![Bucket::default()], len: 0 }
+        let array = |number| Array { buckets: vec![Bucket::default()], len: 0, number, level: 0 };
+        Self { arrays: std::array::from_fn(array), hasher: RandomState::default() }
     }
 }
 
@@ -70,7 +75,10 @@ impl SlotTable {
     pub(crate) fn prefetch(&self, key: &Digest) {
         let (array, hash) = self.address(key);
         let array = &self.arrays[array];
-        prefetch(&array.buckets[array.nth_for(hash, 0)]);
+        let home = array.home_of(hash);
+        // A search goes on to the next bucket too often to wait for that.
+        prefetch(&array.buckets[home]);
+        prefetch(&array.buckets[array.after(home)]);
     }
 
     /// All of the key's slots, and perhaps others.
@@ -78,7 +86,8 @@ impl SlotTable {
     pub(crate) fn slots(&self, key: &Digest) -> impl Iterator<Item = Slot> + use<'_> {
         let (array, hash) = self.address(key);
         let array = &self.arrays[array];
-        let (mut bucket, mut steps) = (&array.buckets[array.nth_for(hash, 0)], 1);
+        let (mut at, mut steps) = (array.home_of(hash), 1);
+        let mut bucket = &array.buckets[at];
         let mut places = bits_of(bucket.places_of(hash));
         std::iter::from_fn(move || {
             loop {
@@ -88,7 +97,8 @@ impl SlotTable {
                 if bucket.passed == 0 || steps == array.buckets.len() {
                     return None;
                 }
-                bucket = &array.buckets[array.nth_for(hash, steps)];
+                at = array.after(at);
+                bucket = &array.buckets[at];
                 places = bits_of(bucket.places_of(hash));
                 steps += 1;
             }
@@ -101,7 +111,7 @@ impl SlotTable {
         let array = &mut self.arrays[array];
         array.len += 1;
         if 4 * array.len > 3 * PER_BUCKET * array.buckets.len() {
-            array.resize(2 * array.buckets.len());
+            array.resize(array.level + 1);
         }
         array.place(hash, slot);
     }
@@ -114,20 +124,32 @@ impl SlotTable {
         array.remove(hash, slot);
         array.len -= 1;
         if array.len + 1 < array.buckets.len() {
-            array.resize(array.buckets.len() / 2);
+            array.resize(array.level - 1);
         }
     }
 }
 
 impl Array {
-    /// The bucket that an entry with this hash tries after so many others.
+    /// The bucket that an entry with this hash tries first.
     #[inline]
-    fn nth_for(&self, hash: u32, steps: usize) -> usize {
-        (hash as usize + steps) & (self.buckets.len() - 1)
+    fn home_of(&self, hash: u32) -> usize {
+        ((u64::from(hash) * self.buckets.len() as u64) >> u32::BITS) as usize
     }
 
-    fn resize(&mut self, buckets: usize) {
-        for old in std::mem::replace(&mut self.buckets, vec![Bucket::default(); buckets]) {
+    #[inline]
+    fn after(&self, bucket: usize) -> usize {
+        if bucket + 1 == self.buckets.len() { 0 } else { bucket + 1 }
+    }
+
+    /// The arrays' sizes are spread evenly from one power of two to the next.
+    fn buckets_at(&self, level: u32) -> usize {
+        ((ARRAYS + self.number) << level) / ARRAYS
+    }
+
+    fn resize(&mut self, level: u32) {
+        self.level = level;
+        let buckets = vec![Bucket::default(); self.buckets_at(level)];
+        for old in std::mem::replace(&mut self.buckets, buckets) {
             let entries = old.hashes.into_iter().zip(old.slots).filter(|&(hash, _)| hash != 0);
             entries.for_each(|(hash, slot)| self.place(hash, slot));
         }
@@ -136,21 +158,22 @@ impl Array {
     /// An array is never full.
     #[inline]
     fn place(&mut self, hash: u32, slot: Slot) {
-        for steps in 0.. {
-            let at = self.nth_for(hash, steps);
+        let mut at = self.home_of(hash);
+        loop {
             let bucket = &mut self.buckets[at];
             if let Some(free) = bits_of(bucket.places_of(0)).next() {
                 (bucket.hashes[free], bucket.slots[free]) = (hash, slot);
                 return;
             }
             bucket.passed += 1;
+            at = self.after(at);
         }
     }
 
     #[inline]
     fn remove(&mut self, hash: u32, slot: Slot) {
-        for steps in 0.. {
-            let at = self.nth_for(hash, steps);
+        let mut at = self.home_of(hash);
+        loop {
             let bucket = &mut self.buckets[at];
             if let Some(own) = bits_of(bucket.places_of(hash)).find(|&at| bucket.slots[at] == slot)
             {
@@ -158,6 +181,7 @@ impl Array {
                 return;
             }
             bucket.passed = bucket.passed.checked_sub(1).expect("it was inserted");
+            at = self.after(at);
         }
     }
 }
@@ -188,5 +212,23 @@ mod tests {
             }
         }
         assert!(table.arrays.iter().all(|array| array.buckets.len() <= 2 && array.len == 0));
+    }
+
+    #[test]
+    fn a_table_grows_by_small_steps() {
+        let mut table = SlotTable::default();
+        let buckets = |table: &SlotTable| -> usize {
+            table.arrays.iter().map(|array| array.buckets.len()).sum()
+        };
+        let mut slots = 0..;
+        let mut insert = |table: &mut SlotTable, count| {
+            (&mut slots).take(count).for_each(|it| table.insert(&Digest::of("key", &it), it));
+        };
+        insert(&mut table, 150_000);
+        for _ in 0..20 {
+            let before = buckets(&table);
+            insert(&mut table, 10_000);
+            assert!(4 * buckets(&table) < 5 * before, "{before} became {}", buckets(&table));
+        }
     }
 }
