@@ -75,6 +75,10 @@ class Ledger:
         s.put(s.kept, key, (instruction, (s.h, index), True)); s.put(s.pended, (s.h, index), (instruction, 2**63))
         if earns_removals: s.put(s.waiting, index, True)
     def remembered_until(s, instruction): return instruction[8] if (date := date_of(instruction[7])) is None else date
+    def remember(s, mine, second, index):
+        """A trade has matched. Protocol 3 keeps only the side that is remembered longer, or else the deliverer's."""
+        s.put(s.kept, mine, (second, (s.h, index), False)); theirs = (mine[1], mine[0], mine[2])
+        if s.protocol >= 3: s.put(s.kept, min(mine, theirs, key=lambda key: (s.remembered_until(s.kept[key][0]), not s.kept[key][0][1])), None)
     def counted(s):
         count = collections.Counter((key[0], pending) for key, (_, _, pending) in s.kept.items()); count.update((party, False) for party, _ in s.guards.ids)
         return collections.Counter({member: count[member, True] + (2 * count[member, False] + 4) // 5 for member, _ in count}) + s.obligations.sponsored()
@@ -136,7 +140,7 @@ class Ledger:
         for name, a, b in zip(("side", "asset", "quantity", "cash"), (1 - side, asset, quantity, cash), (first[1], *first[4:7])):
             if a != b: return "mismatch_" + name
         if is_dated(first): return "mismatch_cash"
-        s.end(theirs, 0, index, account); s.endings.append([list(instruction), [0, index, first[2]]]); s.put(s.kept, mine, (instruction, (s.h, index), False))
+        s.end(theirs, 0, index, account); s.endings.append([list(instruction), [0, index, first[2]]]); s.remember(mine, instruction, index)
         outcome = s.exchange(seller, buyer, asset, quantity, cash, buyer)
         return "instructions_quota" if full and outcome == "settled" else outcome
     def decide(s, wire):

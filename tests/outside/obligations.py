@@ -169,7 +169,7 @@ class Obligations:
         if refusal := ledger.cover.take_for_trade(seller.member, buyer.member, first.asset, first.quantity, first.currency, first.cash): return refusal
         ledger.end(theirs, 0, index, second.account, netted)
         ledger.endings.append([list(second), [0, index, first.account, netted]])
-        ledger.put(ledger.kept, mine, (tuple(second), (ledger.h, index), False))
+        ledger.remember(mine, tuple(second), index)
         s.add(index, id, seller.account, buyer.account, first.quantity, first.cash, [seller.member, buyer.member], ["", ""] if netted else [seller.reference, buyer.reference],
               asset=first.asset, currency=first.currency, settle_at=first.settle_at, whole=(first.flags | second.flags) & 1, withheld=(seller.flags >> 1, buyer.flags >> 1), trade=None if netted else first.trade)
         return "matched"

@@ -102,6 +102,12 @@ impl Instructions {
         self.log.push((key, before));
     }
 
+    fn forget(&mut self, instruction: &Instruction) {
+        let key = key_of(instruction);
+        let before = self.replace(key, None);
+        self.log.push((key, before));
+    }
+
     fn replace(&mut self, key: Key, new: Option<Arc<Kept>>) -> Option<Arc<Kept>> {
         let old = self.kept.remove(&key);
         if let Some(old) = &old {
@@ -219,6 +225,10 @@ impl Rulebook {
             self.cover_trade(&self.obligations.last_trade())?;
         }
         self.instructions.put(Kept { pending: other.is_none(), ..new });
+        if let Some(other) = other.filter(|_| self.seats().epoch().protocol >= 3) {
+            let rank = |it: &Instruction| (remembered_until(it), it.side == Side::Deliver);
+            self.instructions.forget(&std::cmp::min_by_key(own, other.instruction, rank));
+        }
         Ok(match (other, dated) {
             (None, _) => Pending,
             (Some(_), None) => Settled,

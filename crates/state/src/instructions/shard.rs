@@ -161,14 +161,15 @@ impl Shard {
                 likely[at] = self.by_trade.slots(&all[at].trade().0).next();
                 likely[at].inspect(|&slot| self.prefetch_slot(slot));
                 if at % 8 == 0 {
-                    // Two lines in three take a free slot.
+                    // Half of the lines take a free slot, or two in three before protocol 3.
                     self.free.iter().skip(6).take(6).for_each(|slot| self.prefetch_slot(slot));
                 }
             }
             third.and_then(|at| likely[at]).inspect(|&slot| self.prefetch_terms(slot));
             if let Some(new) = last.map(|at| all[at]) {
-                let own = self.search(new.trade()).find(|(_, side)| side.member() == new.member());
-                let slot = own.map_or(self.free.lowest(), |(slot, _)| slot);
+                // While a side is pending, it is the only one.
+                let pending = self.search(new.trade()).next().filter(|(_, it)| !it.terms.is_empty());
+                let slot = pending.map_or(self.free.lowest(), |(slot, _)| slot);
                 self.replace(slot, new, Course::Forward);
             }
         }

@@ -540,6 +540,34 @@ fn instructions_that_have_settled_give_their_room_back() {
     }
 }
 
+#[test]
+fn from_protocol_3_on_only_the_side_that_lasts_longer_is_remembered_or_else_the_deliverers() {
+    // The seller's and the buyer's validity beyond the usual, and then what five such trades take of their quotas.
+    let cases = [([0, 0], [2, 0]), ([9, 0], [2, 0]), ([0, 9], [0, 2])];
+    for (protocol, (later, used), is_sale_first, together) in
+        itertools::iproduct!([2, 3], cases, [true, false], [true, false])
+    {
+        let mut chain = Chain::begin(Genesis { protocol, ..genesis(200) }, 1);
+        let side = |it, ms| give(Instruction { quantity: 1, valid_until: VALID_UNTIL + ms, ..it });
+        let sales = (0..5).map(|nth| side(sell(nth), later[0]));
+        let mut given = Vec::from_iter(sales.chain((0..5).map(|nth| side(buy(nth), later[1]))));
+        given.rotate_left(if is_sale_first { 0 } else { 5 });
+        let both = [key(20), key(21)];
+        given.chunks(if together { 10 } else { 5 }).for_each(|some| _ = chain.run(&both, some));
+        let quotas = |chain: &Chain| [20, 21].map(|member| used_quota(chain, member));
+        assert_eq!(quotas(&chain), if protocol == 2 { [2, 2] } else { used });
+
+        // Neither member can use an id again while the other's side could still be repeated.
+        let last = VALID_UNTIL + later[0].max(later[1]);
+        chain.wait(last.since(chain.state.checkpoint().time) - 1_000);
+        let renewed = [sell(0), buy(1)].map(|it| side(it, 60_000));
+        assert_eq!(chain.run(&both, &renewed).outcomes, [DuplicateInstruction; 2]);
+        assert_eq!(chain.state.checkpoint().time, last);
+        chain.wait(1);
+        assert_eq!(quotas(&chain), [0, 0]);
+    }
+}
+
 /// Of 40,000 trades a second, three in ten are the busiest member's. Here its rate and its quota are both
 /// a ten thousandth of that. Each trade is valid for a day, and its id's date is two minutes ahead.
 #[test]
