@@ -26,8 +26,12 @@ pub const REFILL_MS: u64 = 256_000;
 pub struct LaneLimits(Vec<u64>);
 
 impl LaneLimits {
+    /// Those of the genesis. A network that begins with large blocks expects a load that would use up the first
+    /// credit long before any result comes. So, this once, its lanes together get eight such blocks.
     pub fn first(parameters: &Parameters, lanes: usize) -> Self {
-        Self(vec![first_credit(parameters, lanes); lanes])
+        let is_large = parameters.max_block_work > Parameters::SMALL_BLOCK_WORK;
+        let opening = if is_large { 2 * FIRST_BLOCKS * parameters.max_block_work } else { 0 };
+        Self(vec![first_credit(parameters, lanes).max(opening / lanes.max(1) as u64); lanes])
     }
 
     /// The most [work](Tip::work) that a block may order the lane up to.
@@ -110,6 +114,16 @@ mod tests {
         let ordered = minute(|_| 200_000, |lane| lane >= 33);
         assert!(ordered[..33].iter().all(|&work| work < 650_000));
         assert!(ordered[33..].iter().all(|&work| work == 300 * 200_000));
+    }
+
+    #[test]
+    fn the_opening_credit_of_large_blocks_never_comes_back() {
+        let (small, large) = (Parameters::for_validators(4), Parameters::with_large_blocks(4));
+        let limits = LaneLimits::first(&large, 4);
+        assert_eq!(limits.0, [32 << 20; 4]);
+        let cut = [Tip { work: 32 << 20, ..Tip::START }; 4];
+        let later = limits.after((&large, 4), &cut, &[0; 4], u64::MAX);
+        assert_eq!(later.0, [(32 << 20) + first_credit(&small, 4); 4]);
     }
 
     #[test]

@@ -168,7 +168,8 @@ impl Shard {
             third.and_then(|at| likely[at]).inspect(|&slot| self.prefetch_terms(slot));
             if let Some(new) = last.map(|at| all[at]) {
                 // While a side is pending, it is the only one.
-                let pending = self.search(new.trade()).next().filter(|(_, it)| !it.terms.is_empty());
+                let pending =
+                    self.search(new.trade()).next().filter(|(_, it)| !it.terms.is_empty());
                 let slot = pending.map_or(self.free.lowest(), |(slot, _)| slot);
                 self.replace(slot, new, Course::Forward);
             }
