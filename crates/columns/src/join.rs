@@ -3,12 +3,23 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use tallyrun_protocol::codec;
 
 use crate::{
     DIGITS, LONGEST_RUN, MOST_BYTES, MOST_NUMBERS,
     bits::Reader,
     layout::{COLUMNS, Column, LONGEST_TEXT, Layout, Mover, Text},
     numbers,
+};
+
+/// The two digits of each number below a hundred.
+const PAIRS: [[u8; 2]; 100] = {
+    let (mut pairs, mut number) = ([[0; 2]; 100], 0);
+    while number < 100 {
+        pairs[number as usize] = [b'0' + number / 10, b'0' + number % 10];
+        number += 1;
+    }
+    pairs
 };
 
 pub(crate) struct Join<'a> {
@@ -19,10 +30,8 @@ pub(crate) struct Join<'a> {
     /// For each column, where its unused numbers are among those. It ends at zero until it is needed.
     unused: [Range<usize>; COLUMNS],
     last_count: usize,
-    /// The row at hand.
+    /// Of the rows so far.
     bytes: Vec<u8>,
-    /// For that row and the later ones.
-    room: usize,
 }
 
 impl<'a> Join<'a> {
@@ -38,18 +47,18 @@ impl<'a> Join<'a> {
             numbers: Vec::with_capacity(MOST_NUMBERS.min(2 * bits.len())),
             unused: [const { 0..0 }; COLUMNS],
             last_count: 0,
-            bytes: Vec::new(),
-            room: MOST_BYTES,
+            bytes: Vec::with_capacity(MOST_BYTES.min(4 * bits.len() + opaque.len())),
         };
         let mut rows = Vec::new();
         for _ in 0..count {
-            join.bytes.clear();
-            layout.move_row(&mut join)?;
-            join.room = join.room.checked_sub(join.bytes.len())?;
-            rows.push(Bytes::copy_from_slice(&join.bytes));
+            let start = join.bytes.len();
+            layout.move_row(&mut join).filter(|()| join.bytes.len() <= MOST_BYTES)?;
+            rows.push(start..join.bytes.len());
         }
         let is_used_up = join.unused.iter().all(Range::is_empty) && join.opaque.is_empty();
-        (is_used_up && join.bits.is_at_end()).then_some(rows)
+        (is_used_up && join.bits.is_at_end()).then_some(())?;
+        let bytes = Bytes::copy_from_slice(&join.bytes);
+        Some(rows.into_iter().map(|row| bytes.slice(row)).collect())
     }
 
     #[inline(always)]
@@ -80,12 +89,7 @@ impl Mover for Join<'_> {
     #[inline(always)]
     fn number(&mut self, column: Column) -> Option<u64> {
         let number = self.take(column)?;
-        let mut rest = number;
-        while rest >= 0x80 {
-            self.bytes.push(rest as u8 | 0x80);
-            rest >>= 7;
-        }
-        self.bytes.push(rest as u8);
+        self.bytes = codec::encode_into(std::mem::take(&mut self.bytes), &number);
         Some(number)
     }
 
@@ -106,16 +110,19 @@ impl Mover for Join<'_> {
                 usize::try_from(digits).ok().filter(|it| (1..=LONGEST_RUN).contains(it))?;
             let (mut number, end) = (self.take(columns.run(runs))?, self.bytes.len());
             runs += 1;
-            self.bytes.resize(end + digits, b'0');
-            for digit in self.bytes[end..].iter_mut().rev() {
-                *digit += (number % 10) as u8;
-                number /= 10;
+            self.bytes.extend_from_slice(&[b'0'; LONGEST_RUN]);
+            self.bytes.truncate(end + digits);
+            let (first, pairs) = self.bytes[end..].as_rchunks_mut();
+            for pair in pairs.iter_mut().rev() {
+                *pair = PAIRS[(number % 100) as usize];
+                number /= 100;
             }
+            first.iter_mut().for_each(|digit| *digit += (number % 10) as u8);
         }
         let length = self.bytes.len() - start;
         self.bytes[start - 1] = length as u8;
         // Every entry and ending has a text, so this also stops a row that is too long.
-        (length <= LONGEST_TEXT && start <= self.room).then_some(())
+        (length <= LONGEST_TEXT && start <= MOST_BYTES).then_some(())
     }
 
     fn opaque(&mut self, length: u64) -> Option<()> {

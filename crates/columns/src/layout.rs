@@ -179,5 +179,8 @@ fn key(mover: &mut impl Mover, first: Column) -> Option<()> {
 
 #[inline(always)]
 fn numbers(mover: &mut impl Mover, first: Column, count: usize) -> Option<()> {
-    (first..first + count).try_for_each(|column| mover.number(column).map(drop))
+    for column in first..first + count {
+        mover.number(column)?;
+    }
+    Some(())
 }

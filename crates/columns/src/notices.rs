@@ -31,7 +31,10 @@ pub fn is_worth_packing(page: &[CertifiedNotice]) -> bool {
 pub fn pack(page: &[CertifiedNotice]) -> Option<Vec<u8>> {
     let (mut packed, mut last_proof) = (vec![MARK], None);
     for some in page.chunks(NOTICES_IN_A_PART) {
-        let notices = Vec::from_iter(some.iter().map(|it| codec::encode(&it.notice).into()));
+        let encode = |it: &CertifiedNotice| {
+            codec::encode_into(Vec::with_capacity(it.notice.most_bytes()), &it.notice).into()
+        };
+        let notices = Vec::from_iter(some.iter().map(encode));
         let rests = some.iter().map(|CertifiedNotice { path, proof, .. }| {
             let is_new = last_proof.replace(proof) != Some(proof);
             (codec::encode(path).into(), is_new.then(|| codec::encode(proof).into()))

@@ -3,7 +3,7 @@
 //! Each form comes down to *runs*. A run states its least number and the step that divides all the others'
 //! distances from it, and then each distance in steps. So a constant takes no bits, and round lots few.
 
-use crate::bits::{Reader, WIDTH_BITS, Writer, width};
+use crate::bits::{AT_ONCE_BITS, Reader, WIDTH_BITS, Writer, width};
 
 const FORM_BITS: u32 = 2;
 /// The numbers themselves.
@@ -15,27 +15,25 @@ const DICTIONARY: u64 = 2;
 
 /// No other form could save much of a column that is shorter.
 const WORTH_A_SEARCH_BITS: u64 = 192;
+/// Sorting a number takes as long as going through a table of so many distances.
+const DISTANCES_PER_SORTED: u64 = 8;
 
 /// There must be some.
 pub(crate) fn write(numbers: &[u64], to: &mut Writer) {
-    let plain = Run::of(numbers.to_vec());
+    let plain = Run::of(numbers);
     if plain.bits < WORTH_A_SEARCH_BITS {
         to.put(PLAIN, FORM_BITS);
         return plain.write(to);
     }
-    let mut distinct = numbers.to_vec();
-    distinct.sort_unstable();
-    distinct.dedup();
-    let place = |number: &u64| distinct.partition_point(|other| other < number) as u64;
-    let places = Run::of(numbers.iter().map(place).collect());
-    let gaps = Run::of(distinct.windows(2).map(|pair| pair[1] - pair[0]).collect());
+    let (distinct, places) = dictionary(&plain);
+    let gaps = Vec::from_iter(distinct.windows(2).map(|pair| pair[1] - pair[0]));
     let difference = |pair: &[u64]| zigzag(pair[1].wrapping_sub(pair[0]));
-    let differences = Run::of(numbers.windows(2).map(difference).collect());
+    let differences = Vec::from_iter(numbers.windows(2).map(difference));
 
-    let forms: [(_, &[u64], &[&Run]); 3] = [
-        (PLAIN, &[], &[&plain]),
-        (DIFFERENCES, &[numbers[0]], &[&differences]),
-        (DICTIONARY, &[distinct.len() as u64, distinct[0]], &[&gaps, &places]),
+    let forms: [(_, &[u64], &[Run]); 3] = [
+        (PLAIN, &[], &[plain]),
+        (DIFFERENCES, &[numbers[0]], &[Run::of(&differences)]),
+        (DICTIONARY, &[distinct.len() as u64, distinct[0]], &[Run::of(&gaps), Run::of(&places)]),
     ];
     let shortest = forms.iter().min_by_key(|(_, heading, runs)| {
         heading.iter().copied().map(sized_bits).chain(runs.iter().map(|run| run.bits)).sum::<u64>()
@@ -44,6 +42,36 @@ pub(crate) fn write(numbers: &[u64], to: &mut Writer) {
     to.put(*form, FORM_BITS);
     heading.iter().for_each(|&number| to.put_sized(number));
     runs.iter().for_each(|run| run.write(to));
+}
+
+/// The distinct numbers in rising order, and the place of each number among those.
+fn dictionary(run: &Run) -> (Vec<u64>, Vec<u64>) {
+    let count = run.numbers.len();
+    let mut distinct = Vec::with_capacity(count);
+    let greatest = run.distances().max().unwrap_or(0);
+    if greatest < DISTANCES_PER_SORTED * count as u64 {
+        let mut table = vec![0_u32; greatest as usize + 1];
+        run.distances().for_each(|distance| table[distance as usize] = 1);
+        let mut place = 0;
+        for entry in &mut table {
+            place += std::mem::replace(entry, place);
+        }
+        distinct.resize(place as usize, 0);
+        let places = Vec::from_iter(run.distances().map(|it| u64::from(table[it as usize])));
+        places.iter().zip(run.numbers).for_each(|(&place, &it)| distinct[place as usize] = it);
+        return (distinct, places);
+    }
+    let mut sorted = Vec::from_iter(run.numbers.iter().copied().zip(0..count));
+    sorted.sort_unstable_by_key(|&(number, _)| number);
+    let (mut places, mut place, mut last) = (vec![0; count], 0, run.least);
+    distinct.resize(count, 0);
+    for (number, position) in sorted {
+        place += usize::from(std::mem::replace(&mut last, number) != number);
+        distinct[place] = number;
+        places[position] = place as u64;
+    }
+    distinct.truncate(place + 1);
+    (distinct, places)
 }
 
 /// Fills the column, which is not empty. It takes time in proportion to its length, whatever the bits say.
@@ -89,11 +117,10 @@ fn sized_bits(number: u64) -> u64 {
     (WIDTH_BITS + width(number)).into()
 }
 
-struct Run {
+struct Run<'a> {
+    numbers: &'a [u64],
     least: u64,
-    /// Zero if all are the same.
-    step: u64,
-    distances: Vec<u64>,
+    step: Step,
     /// Each distance takes so many bits, unless the run is skewed.
     width: u32,
     /// Then a distance can be longer, and begins with as many zeros as it has further bits, and a one.
@@ -101,44 +128,60 @@ struct Run {
     bits: u64,
 }
 
-impl Run {
-    fn of(mut distances: Vec<u64>) -> Self {
-        let least = distances.iter().copied().min().unwrap_or(0);
-        let step = distances.iter().fold(0, |step, number| divisor(step, number - least));
-        let mut by_width = [0; u64::BITS as usize + 1];
-        for number in &mut distances {
-            *number = if step > 1 { (*number - least) / step } else { *number - least };
-            by_width[width(*number) as usize] += 1;
+impl<'a> Run<'a> {
+    fn of(numbers: &'a [u64]) -> Self {
+        let least = numbers.iter().copied().min().unwrap_or(0);
+        let step = Step::of(numbers.iter().map(|number| number - least));
+        let heading_bits = sized_bits(least) + sized_bits(step.size) + u64::from(WIDTH_BITS);
+        let run = Self { numbers, least, step, width: 0, is_skewed: false, bits: heading_bits };
+        if step.size == 0 {
+            return run;
         }
-        let widths = Vec::from_iter((0..).zip(by_width).filter(|&(_, count)| count > 0));
-        let widest = widths.last().map_or(0, |&(width, _)| width);
+        let mut by_width = [0; u64::BITS as usize + 1];
+        run.distances().for_each(|distance| by_width[width(distance) as usize] += 1);
+        let widest = by_width.iter().rposition(|&count| count > 0).unwrap_or(0) as u32;
+        let count = numbers.len() as u64;
+        let mut shortest = (count * u64::from(widest), false, widest);
+        let (mut longer, mut further_bits) = (0, 0);
         // The zeros before the widest distance must fit in a number.
-        let skewed = (widest / u64::BITS..widest).map(|usual: u32| {
-            let bits = |width: u32| u64::from(usual + 1.max(2 * width.saturating_sub(usual)));
-            (widths.iter().map(|&(width, count)| count * bits(width)).sum(), true, usual)
-        });
-        let even = (distances.len() as u64 * u64::from(widest), false, widest);
-        let (bits, is_skewed, width) = skewed.fold(even, Ord::min);
-        let bits = bits + sized_bits(least) + sized_bits(step) + u64::from(WIDTH_BITS);
-        Self { least, step, distances, width, is_skewed, bits }
+        for usual in (widest / u64::BITS..widest).rev() {
+            longer += by_width[usual as usize + 1];
+            further_bits += longer;
+            let bits = count * u64::from(usual) + (count - longer) + 2 * further_bits;
+            shortest = shortest.min((bits, true, usual));
+        }
+        let (bits, is_skewed, width) = shortest;
+        Self { width, is_skewed, bits: heading_bits + bits, ..run }
+    }
+
+    #[inline]
+    fn distances(&self) -> impl Iterator<Item = u64> + use<'a> {
+        let (least, step) = (self.least, self.step);
+        self.numbers.iter().map(move |number| step.quotient(number - least))
     }
 
     fn write(&self, to: &mut Writer) {
         to.put_sized(self.least);
-        to.put((self.step > 0).into(), 1);
-        if self.step == 0 {
+        to.put((self.step.size > 0).into(), 1);
+        if self.step.size == 0 {
             return;
         }
-        to.put_sized(self.step - 1);
+        to.put_sized(self.step.size - 1);
         to.put(self.width.into(), WIDTH_BITS);
         to.put(self.is_skewed.into(), 1);
-        for &distance in &self.distances {
+        if !self.is_skewed {
+            return self.distances().for_each(|distance| to.put(distance, self.width));
+        }
+        for distance in self.distances() {
             let further = width(distance).saturating_sub(self.width);
-            if self.is_skewed {
-                to.put(1 << further, further + 1);
-            }
             // The highest of the further bits is a one.
-            to.put(distance, self.width + further.saturating_sub(1));
+            let stated = self.width + further.saturating_sub(1);
+            if further + 1 + stated <= AT_ONCE_BITS {
+                to.put((2 * distance + 1) << further, further + 1 + stated);
+            } else {
+                to.put(1 << further, further + 1);
+                to.put(distance, stated);
+            }
         }
     }
 
@@ -156,15 +199,55 @@ impl Run {
             return Some(());
         }
         for place in numbers {
-            let further = from.peek().trailing_zeros();
+            let further = from.take_unary();
             if width + further > u64::BITS {
                 return None;
             }
-            from.skip(further + 1);
             let stated = width + further.saturating_sub(1);
             *place = number(from.take(stated) | u64::from(further > 0).wrapping_shl(stated));
         }
         Some(())
+    }
+}
+
+/// What divides all distances of a run. A division takes ten times as long as a product with its inverse.
+#[derive(Clone, Copy)]
+struct Step {
+    /// Zero if all numbers are the same.
+    size: u64,
+    /// That of its odd part, modulo 2^64.
+    inverse: u64,
+    twos: u32,
+}
+
+impl Step {
+    fn of(distances: impl Iterator<Item = u64>) -> Self {
+        let (mut step, mut greatest_quotient) = (Self { size: 0, inverse: 1, twos: 0 }, 0);
+        for distance in distances {
+            // The multiples take up all the quotients that fit.
+            if step.quotient(distance) > greatest_quotient {
+                step = Self::new(divisor(step.size, distance));
+                greatest_quotient = u64::MAX / step.size;
+                if step.size == 1 {
+                    break;
+                }
+            }
+        }
+        step
+    }
+
+    fn new(size: u64) -> Self {
+        let twos = size.trailing_zeros();
+        let odd = size >> twos;
+        // An odd number is its own inverse to three bits, and each of Newton's steps doubles those.
+        let improve = |it: u64, _| it.wrapping_mul(2_u64.wrapping_sub(odd.wrapping_mul(it)));
+        Self { size, inverse: (0..5).fold(odd, improve), twos }
+    }
+
+    /// It is right only for a multiple.
+    #[inline]
+    fn quotient(self, distance: u64) -> u64 {
+        distance.wrapping_mul(self.inverse).rotate_right(self.twos)
     }
 }
 

@@ -1,6 +1,7 @@
 //! The sender's side: from rows to columns.
 
 use bytes::Bytes;
+use tallyrun_protocol::codec::Reader;
 
 use crate::{
     DIGITS, LONGEST_RUN, MOST_NUMBERS,
@@ -8,6 +9,9 @@ use crate::{
     layout::{self, COLUMNS, Column, Layout, Mover, Text},
     numbers,
 };
+
+/// Of an entry or an ending, on the short side.
+const USUAL_BYTES: usize = 40;
 
 #[derive(Default)]
 pub(crate) struct Split<'a> {
@@ -19,8 +23,8 @@ pub(crate) struct Split<'a> {
     /// The columns that are in use, in the order in which the receiver will first need them.
     used: Vec<Column>,
     opaque: Vec<u8>,
-    /// The symbols of the text at hand.
-    symbols: Vec<(u64, Option<u64>)>,
+    /// How many numbers a column has room for at first.
+    room: usize,
     texts: usize,
     /// How many of those have more runs of digits than there are columns for.
     ragged_texts: usize,
@@ -29,8 +33,9 @@ pub(crate) struct Split<'a> {
 impl<'a> Split<'a> {
     /// Nothing if the layout does not fit some row.
     pub(crate) fn of(rows: &'a [Bytes], layout: Layout, shortest_run: usize) -> Option<Self> {
+        let room = rows.iter().map(Bytes::len).sum::<usize>() / USUAL_BYTES;
         let mut split =
-            Self { shortest_run, columns: vec![Vec::new(); COLUMNS], ..Self::default() };
+            Self { shortest_run, room, columns: vec![Vec::new(); COLUMNS], ..Self::default() };
         for row in rows {
             split.rest = row;
             layout.move_row(&mut split).filter(|()| split.rest.is_empty())?;
@@ -59,21 +64,29 @@ impl<'a> Split<'a> {
         Some([bits.finish(), self.opaque])
     }
 
+    #[inline(always)]
     fn push(&mut self, column: Column, number: u64) {
         if self.columns[column].is_empty() {
-            self.used.push(column);
+            self.begin(column);
         }
         self.columns[column].push(number);
     }
 
-    /// A padded one would be joined without its padding.
+    #[cold]
+    fn begin(&mut self, column: Column) {
+        self.used.push(column);
+        self.columns[column].reserve(self.room);
+    }
+
+    /// Not a padded one, which would be joined without its padding.
+    #[inline(always)]
     fn take_number(&mut self) -> Option<u64> {
-        let (number, rest) = postcard::take_from_bytes(self.rest).ok()?;
-        let bytes = self.rest.split_off(..self.rest.len() - rest.len())?;
-        (!matches!(bytes, [_, .., 0])).then_some(number)
+        let mut reader = Reader(self.rest);
+        reader.integer().inspect(|_| self.rest = reader.0)
     }
 
     /// Takes the text's first symbol. It comes with the number that it spells, if it is a run of digits.
+    #[inline(always)]
     fn take_symbol(&self, text: &mut &[u8]) -> Option<(u64, Option<u64>)> {
         let digits = text.iter().take(LONGEST_RUN).take_while(|it| it.is_ascii_digit()).count();
         if digits < self.shortest_run {
@@ -85,6 +98,7 @@ impl<'a> Split<'a> {
 }
 
 impl Mover for Split<'_> {
+    #[inline(always)]
     fn number(&mut self, column: Column) -> Option<u64> {
         self.take_number().inspect(|&number| self.push(column, number))
     }
@@ -98,18 +112,17 @@ impl Mover for Split<'_> {
     fn text(&mut self, columns: Text) -> Option<()> {
         let length = usize::try_from(self.take_number()?).ok()?;
         let mut text = self.rest.split_off(..length).filter(|_| length <= layout::LONGEST_TEXT)?;
-        let mut symbols = std::mem::take(&mut self.symbols);
-        symbols.extend(std::iter::from_fn(|| self.take_symbol(&mut text)));
-        self.push(columns.count(), symbols.len() as u64);
-        let mut runs = 0;
-        for (place, (symbol, number)) in symbols.drain(..).enumerate() {
-            self.push(columns.symbol(place)?, symbol);
+        self.push(columns.count(), 0);
+        let (mut symbols, mut runs) = (0, 0);
+        while let Some((symbol, number)) = self.take_symbol(&mut text) {
+            self.push(columns.symbol(symbols)?, symbol);
+            symbols += 1;
             if let Some(number) = number {
                 self.push(columns.run(runs), number);
                 runs += 1;
             }
         }
-        self.symbols = symbols;
+        *self.columns[columns.count()].last_mut()? = symbols as u64;
         self.texts += 1;
         self.ragged_texts += usize::from(runs > Text::RUNS);
         Some(())

@@ -61,9 +61,13 @@ pub struct Notice {
 
 impl Notice {
     pub fn leaf(&self) -> Digest {
-        let most = self.endings.len() * Self::MAX_BYTES_PER_ENDING as usize
-            + self.events.len() * Self::MAX_BYTES_PER_EVENT as usize;
-        Digest::of_long("notice", self, most)
+        Digest::of_long("notice", self, self.most_bytes())
+    }
+
+    /// Room enough for its endings or its events.
+    pub fn most_bytes(&self) -> usize {
+        self.endings.len() * Self::MAX_BYTES_PER_ENDING as usize
+            + self.events.len() * Self::MAX_BYTES_PER_EVENT as usize
     }
 
     /// What validators file a notice under.

@@ -63,7 +63,7 @@ impl<'a> Reader<'a> {
     }
 
     #[inline(always)]
-    pub(crate) fn integer(&mut self) -> Option<u64> {
+    pub fn integer(&mut self) -> Option<u64> {
         let word = self.0.first_chunk().map_or(MORE, |&bytes| u64::from_le_bytes(bytes));
         let ends = !word & MORE;
         if ends == 0 {
