@@ -5,12 +5,11 @@
 //! logarithmically many files. All of it derives from the results log and can be rebuilt from it.
 
 mod run;
+mod table;
 
 use std::{
     cmp::Reverse,
-    fs,
-    hash::BuildHasher,
-    mem,
+    fs, mem,
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -18,14 +17,14 @@ use std::{
     },
 };
 
-use foldhash::quality::RandomState;
-use hashbrown::HashTable;
-use itertools::Itertools;
 use parking_lot::{Mutex, RwLock};
 use tallyrun_executor::{Engine, Executor, Team};
 use tallyrun_protocol::{BlockResults, Digest, Height, Notice, Timestamp};
 
-use self::run::{Draft, Entry, Run, Span};
+use self::{
+    run::{Draft, Merge, Run, Span},
+    table::{Sharded, Table, sharded},
+};
 use crate::{
     Error, Result,
     error::At,
@@ -33,7 +32,6 @@ use crate::{
 };
 
 const FAN_IN: usize = 4;
-const SHARDS: usize = 16;
 /// A height counts as this many ids, so that even an idle chain has few to re-read at a start.
 const HEIGHT_WEIGHT: u64 = 16;
 /// How many ids are sorted in memory at a time, when a run is rebuilt.
@@ -65,45 +63,6 @@ struct Parts {
     /// The heights in `recent`: none if `first` is above `last`.
     recent_span: Span,
     recent_weight: u64,
-}
-
-/// Entries in memory. The execution thread adds them, so they are sorted only when they go to the disk.
-#[derive(Debug, Default)]
-struct Table {
-    /// By the first bits of their prefixes, so that several threads can add them.
-    shards: [HashTable<Entry>; SHARDS],
-    /// Secret, because senders choose their ids.
-    hasher: RandomState,
-}
-
-/// Prefixes, by their shard in a [`Table`].
-type Sharded = [Vec<u64>; SHARDS];
-
-fn shard_of(prefix: u64) -> usize {
-    (prefix >> (64 - SHARDS.ilog2())) as usize
-}
-
-fn sharded(prefixes: impl IntoIterator<Item = u64>) -> Sharded {
-    let mut shards = Sharded::default();
-    prefixes.into_iter().for_each(|prefix| shards[shard_of(prefix)].push(prefix));
-    shards
-}
-
-impl Table {
-    fn insert(&mut self, team: Team<'_>, height: Height, pieces: &[Sharded]) {
-        let hash = |entry: &Entry| self.hasher.hash_one(entry.0);
-        team.map(self.shards.iter_mut().enumerate(), |(number, shard)| {
-            for &prefix in pieces.iter().flat_map(|piece| &piece[number]) {
-                let entry = (prefix, height);
-                shard.entry(hash(&entry), |other| *other == entry, hash).or_insert(entry);
-            }
-        });
-    }
-
-    fn heights(&self, prefix: u64) -> impl Iterator<Item = Height> {
-        let alike = self.shards[shard_of(prefix)].iter_hash(self.hasher.hash_one(prefix));
-        alike.filter(move |entry| entry.0 == prefix).map(|entry| entry.1)
-    }
 }
 
 impl Ids {
@@ -235,7 +194,7 @@ impl Ids {
         sync_results()?;
         let (span, table) = &*frozen;
         let mut draft = Draft::new(&self.dir, *span, self.may_pack.load(SeqCst))?;
-        for entry in table.shards.iter().flat_map(|shard| shard.iter().copied().sorted_unstable()) {
+        for entry in table.sorted() {
             draft.push(entry)?;
         }
         let run = Arc::new(draft.finish()?);
@@ -262,13 +221,8 @@ impl Ids {
     fn freeze(&self, weight: u64) -> Option<Arc<(Span, Table)>> {
         let parts = &mut *self.parts.write();
         if parts.frozen.is_none() && parts.recent_weight >= weight {
-            // The next will be about as large, and growing it would be the execution thread's work.
-            let shards = parts
-                .recent
-                .shards
-                .each_ref()
-                .map(|shard| HashTable::with_capacity(shard.len() * 5 / 4));
-            let full = mem::replace(&mut parts.recent, Table { shards, ..Table::default() });
+            let next = parts.recent.successor();
+            let full = mem::replace(&mut parts.recent, next);
             parts.frozen = Some(Arc::new((parts.recent_span, full)));
             parts.recent_span.first = parts.recent_span.last + 1;
             parts.recent_span.last_time = Timestamp(0);
@@ -352,10 +306,8 @@ impl Ids {
         mut pause: impl FnMut() -> bool,
     ) -> Result<Option<Arc<Run>>> {
         let mut draft = Draft::new(&self.dir, span, self.may_pack.load(SeqCst))?;
-        // An error counts as the least, so it ends the merge at once.
-        let sources = inputs.iter().map(|run| run.entries());
-        for entry in sources.kmerge_by(|a, b| a.as_ref().ok() < b.as_ref().ok()) {
-            let entry = entry?;
+        let mut merge = Merge::of(inputs)?;
+        while let Some(entry) = merge.next()? {
             if entry.1 >= floor && draft.push(entry)? && !pause() {
                 return Ok(None);
             }

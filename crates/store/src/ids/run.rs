@@ -2,14 +2,17 @@
 
 use std::{
     fs::File,
+    hint::select_unpredictable,
     io::Write,
     mem,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
-use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tallyrun_protocol::{Height, Timestamp, codec};
 
@@ -17,6 +20,12 @@ use crate::{Error, Result, damage::is_bad_sector, error::At, folder};
 
 /// The first eight bytes of an envelope's id, and a height that holds an envelope with them.
 pub(crate) type Entry = (u64, Height);
+
+/// Ranks compare as their entries do, and without a branch.
+#[inline]
+pub(crate) fn rank((prefix, height): Entry) -> u128 {
+    u128::from(prefix) << 64 | u128::from(height.0)
+}
 
 const PAGE_BYTES: usize = 4096;
 const BODY_BYTES: usize = PAGE_BYTES - 4;
@@ -122,12 +131,6 @@ impl Run {
         Ok(())
     }
 
-    /// All entries, in order.
-    pub(crate) fn entries(&self) -> impl Iterator<Item = Result<Entry>> {
-        let entries_of = |page: Page| (0..page.len).map(move |nth| page.entry(nth));
-        (0..self.pages()).map(move |number| self.page(number).map(entries_of)).flatten_ok()
-    }
-
     fn pages(&self) -> u64 {
         self.entries.div_ceil(self.packing.page_entries())
     }
@@ -172,6 +175,60 @@ impl Page {
     }
 }
 
+/// The entries of several runs, in order.
+pub(crate) struct Merge<'a> {
+    /// Those that have any left.
+    sources: Vec<Source<'a>>,
+}
+
+struct Source<'a> {
+    run: &'a Run,
+    next_page: u64,
+    /// What is left of the last page, backwards. Each is a [`rank`].
+    entries: Vec<u128>,
+}
+
+impl<'a> Merge<'a> {
+    pub(crate) fn of(runs: &'a [Arc<Run>]) -> Result<Self> {
+        let mut sources = Vec::new();
+        for run in runs {
+            let mut source = Source { run, next_page: 0, entries: Vec::new() };
+            if source.refill()? {
+                sources.push(source);
+            }
+        }
+        Ok(Self { sources })
+    }
+
+    /// Which run comes next cannot be predicted, and a heap would branch on it.
+    #[inline]
+    pub(crate) fn next(&mut self) -> Result<Option<Entry>> {
+        let mut heads = self.sources.iter().map(|it| it.entries[it.entries.len() - 1]).zip(0..);
+        let Some(first) = heads.next() else { return Ok(None) };
+        let (least, at) =
+            heads.fold(first, |least, head| select_unpredictable(head.0 < least.0, head, least));
+        let source: &mut Source = &mut self.sources[at];
+        source.entries.pop();
+        if source.entries.is_empty() && !source.refill()? {
+            self.sources.swap_remove(at);
+        }
+        Ok(Some(((least >> 64) as u64, Height(least as u64))))
+    }
+}
+
+impl Source<'_> {
+    /// Returns whether there was another page.
+    fn refill(&mut self) -> Result<bool> {
+        if self.next_page == self.run.pages() {
+            return Ok(false);
+        }
+        let page = self.run.page(self.next_page)?;
+        self.next_page += 1;
+        self.entries.extend((0..page.len).rev().map(|nth| rank(page.entry(nth))));
+        Ok(true)
+    }
+}
+
 /// A run being written. Unless it is finished, it leaves nothing behind.
 pub(crate) struct Draft {
     path: PathBuf,
@@ -200,11 +257,13 @@ impl Draft {
     }
 
     /// Entries must come in order. Says whether this one made it wait for the disk.
+    #[inline]
     pub(crate) fn push(&mut self, (prefix, height): Entry) -> Result<bool> {
         assert!((self.span.first..=self.span.last).contains(&height));
-        let above = height.since(self.packing.base).to_be_bytes();
-        self.body.extend(prefix.to_be_bytes());
-        self.body.extend(&above[self.packing.spared.into()..]);
+        let above = height.since(self.packing.base) << (8 * self.packing.spared);
+        let end = self.body.len() + self.packing.entry_bytes();
+        self.body.extend_from_slice(&rank((prefix, Height(above))).to_be_bytes());
+        self.body.truncate(end);
         self.entries += 1;
         if self.body.len() + self.packing.entry_bytes() > BODY_BYTES {
             self.end_page();
@@ -231,7 +290,11 @@ impl Draft {
 
     fn end_page(&mut self) {
         let number = self.entries.div_ceil(self.packing.page_entries());
-        self.stride.extend(seal(mem::take(&mut self.body), salt(self.span), number));
+        self.stride.extend(seal(
+            mem::replace(&mut self.body, Vec::with_capacity(2 * PAGE_BYTES)),
+            salt(self.span),
+            number,
+        ));
     }
 }
 
@@ -275,6 +338,8 @@ fn read_page(file: &File, path: &Path, salt: u32, number: u64) -> Result<Vec<u8>
 
 #[cfg(test)]
 mod tests {
+    use itertools::Itertools;
+
     use super::*;
 
     #[test]
@@ -298,9 +363,10 @@ mod tests {
                 for &entry in &entries {
                     draft.push(entry).unwrap();
                 }
-                let run = draft.finish().unwrap();
+                let run = Arc::new(draft.finish().unwrap());
 
-                assert_eq!(run.entries().collect::<Result<Vec<_>>>().unwrap(), entries);
+                let mut merge = Merge::of(std::slice::from_ref(&run)).unwrap();
+                assert_eq!(Vec::from_iter(std::iter::from_fn(|| merge.next().unwrap())), entries);
                 for prefix in (0..=count).flat_map(|n| [spread(n), spread(n) ^ 1]) {
                     let mut found = Vec::new();
                     run.find(prefix, &mut found).unwrap();
