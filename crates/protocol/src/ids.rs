@@ -3,7 +3,7 @@
 use std::{fmt, num::ParseIntError, ops::Add, str::FromStr};
 
 use schemars::JsonSchema;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 use crate::json::Count;
 
@@ -11,9 +11,20 @@ macro_rules! numbers {
     ($($(#[$doc:meta])* $name:ident($(#[$form:meta])* $int:ty);)*) => {$(
         $(#[$doc])*
         #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-        #[derive(Serialize, Deserialize, JsonSchema)]
+        #[derive(Deserialize, JsonSchema)]
         #[serde(transparent)]
         pub struct $name($(#[$form])* pub $int);
+
+        /// A derived one is not inlined, and a call takes longer than writing the number.
+        impl Serialize for $name {
+            #[inline(always)]
+            fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+                match <$int>::BITS {
+                    u64::BITS => Count::serialize(&self.0.into(), to),
+                    _ => self.0.serialize(to),
+                }
+            }
+        }
 
         impl fmt::Display for $name {
             fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
