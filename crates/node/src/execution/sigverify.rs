@@ -28,6 +28,10 @@ use crate::setup::config::Execution;
 const SHARE: std::ops::RangeInclusive<usize> = 1024..=4096;
 /// Less work than this is parsed by one thread, in a few milliseconds.
 const PARSED_ALONE: u64 = 1 << 20;
+/// A group waits for this much work, or for so many envelopes. Among a few validators batches
+/// come one by one, and a signature in a small group takes four times as long. Execution checks what is left.
+const LEAST_GROUP_WORK: u64 = 512 << 10;
+const LEAST_GROUP_ENVELOPES: usize = 128;
 /// The proof of a voting key takes about as long as this many.
 const SIGNATURES_IN_A_PAIRING: usize = 128;
 
@@ -45,8 +49,8 @@ struct Table {
     lanes: Vec<Lane>,
     /// Whether a group may be waiting to be checked.
     waiting: bool,
-    /// Whether a batch has been offered since the last flush.
-    offered: bool,
+    /// The work and the envelopes that have been offered since the last group.
+    offered: (u64, usize),
     closed: bool,
 }
 
@@ -78,7 +82,7 @@ impl SigVerify {
         let helpers = (threads.get() > 1)
             .then(|| pool.thread_name(|number| format!("signatures-{number}")).build());
         let lanes = genesis.validators.iter().map(|_| Lane::default()).collect();
-        let table = Table { lanes, offered: false, waiting: false, closed: false };
+        let table = Table { lanes, offered: (0, 0), waiting: false, closed: false };
         Ok(Self {
             table: Mutex::new(table),
             arrived: Condvar::new(),
@@ -109,13 +113,18 @@ impl SigVerify {
             ),
         );
         lane.work += work;
-        table.offered |= waits;
+        if waits {
+            table.offered.0 += work;
+            table.offered.1 += batch.envelopes.len();
+        }
     }
 
-    /// Sets the batches offered so far on their way, as one group.
+    /// Sets the batches offered so far on their way, as one group, if they are enough.
     pub(crate) fn flush(&self) {
         let mut table = self.table.lock();
-        if std::mem::take(&mut table.offered) {
+        let (work, envelopes) = table.offered;
+        if work >= LEAST_GROUP_WORK || envelopes >= LEAST_GROUP_ENVELOPES {
+            table.offered = (0, 0);
             table.waiting = true;
             self.arrived.notify_one();
         }
