@@ -101,11 +101,8 @@ impl Instructions {
 
     pub(crate) fn take_overdue(&mut self, now: Timestamp, most: usize, team: Team<'_>) -> Overdue {
         let mut taken = Overdue::default();
-        if self.shards.iter().all(|shard| shard.pages().is_empty()) {
-            return taken;
-        }
         for queue in [Queue::Pending, Queue::Ended] {
-            let mut has_more = true;
+            let mut has_more = self.shards.iter().any(|shard| shard.may_be_overdue(queue, now));
             while has_more && taken.count() < most {
                 has_more = self.take_first(queue, (now, most - taken.count()), &mut taken, team);
             }
@@ -121,8 +118,8 @@ impl Instructions {
         taken: &mut Overdue,
         team: Team<'_>,
     ) -> bool {
-        // Twice a shard's share is nearly always enough.
-        let wanted = 2 * room.div_ceil(SHARDS) + STRIDE;
+        // A little more than a shard's share is nearly always enough.
+        let wanted = room.div_ceil(SHARDS) * 9 / 8 + 2 * STRIDE;
         let found = team.map(&mut self.shards, |shard| shard.find_overdue(queue, now, wanted));
         let count: usize = found.iter().map(|found| found.slots.len()).sum();
         if count == 0 {

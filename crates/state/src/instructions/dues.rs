@@ -81,6 +81,11 @@ impl Dues {
         self.pages[page].1.slots[line / GROUP][line % GROUP] = NEVER.0;
     }
 
+    /// Whether a search could find anything.
+    pub(super) fn may_be_overdue(&self, queue: Queue, now: Timestamp) -> bool {
+        self.pages.iter().any(|(bounds, _)| bounds[queue as usize].time < now)
+    }
+
     /// The first that are due before `now`: all, or at least `wanted`.
     pub(super) fn search(
         &mut self,
@@ -99,13 +104,15 @@ impl Dues {
             }
             let page: &Arc<Page> = &pages[number];
             let (bounds, times) = &mut self.pages[number];
-            bounds[queue as usize] = times.take(queue, now.min(NEVER), found.limit, |line| {
+            // What is due later than the limit would only be read in order to be given back.
+            let end = now.min(found.limit.time + 1).min(NEVER);
+            bounds[queue as usize] = times.take(queue, end, found.limit, |line| {
                 prefetch(page.hashed(line));
                 lines.push(line);
             });
             let with_due = |line| (due_in(page.hashed(line)), slot_at(number, line));
             found.slots.extend(lines.drain(..).map(with_due));
-            if found.slots.len() > 2 * wanted {
+            if found.slots.len() > wanted + wanted / 2 {
                 let (_, &mut (next, _), _) = found.slots.select_nth_unstable(wanted);
                 found.limit = found.limit.min(next);
                 self.give_back(&mut found, queue);

@@ -5,7 +5,7 @@ use tallyrun_protocol::api::PendingSide;
 use tallyrun_protocol::{Digest, Digests, Height, PartyId, Timestamp, codec};
 
 use super::STRIDE;
-use crate::memory::prefetch_unaligned;
+use crate::memory::{prefetch, prefetch_unaligned};
 use crate::page_tree::LINE_BYTES;
 
 const MEMBER_AT: usize = 32;
@@ -40,6 +40,12 @@ impl<'a> Line<'a> {
     /// From its two parts, one after the other.
     pub(super) fn from_joined(bytes: &'a [u8]) -> Self {
         bytes.split_first_chunk().map_or(Self::FREE, |(hashed, terms)| Self { hashed, terms })
+    }
+
+    #[inline]
+    pub(super) fn prefetch(self) {
+        prefetch_unaligned(self.hashed);
+        prefetch(self.terms);
     }
 
     #[inline]

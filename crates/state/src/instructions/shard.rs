@@ -156,7 +156,11 @@ impl Shard {
         let all = Vec::from_iter(all);
         let mut likely = vec![None; all.len()];
         for [first, second, third, last] in staggered(all.len()) {
-            first.inspect(|&at| self.prefetch_entry(all[at].trade()));
+            if let Some(at) = first {
+                // Another thread has made these, in pieces that are too short for the processor to follow.
+                all.get(at + STRIDE / 4).inspect(|later| later.prefetch());
+                self.prefetch_entry(all[at].trade());
+            }
             if let Some(at) = second {
                 likely[at] = self.by_trade.slots(&all[at].trade().0).next();
                 likely[at].inspect(|&slot| self.prefetch_slot(slot));
@@ -174,6 +178,10 @@ impl Shard {
                 self.replace(slot, new, Course::Forward);
             }
         }
+    }
+
+    pub(super) fn may_be_overdue(&self, queue: Queue, now: Timestamp) -> bool {
+        self.dues.may_be_overdue(queue, now)
     }
 
     /// What this finds must be handed to [`Shard::remove`].
