@@ -8,7 +8,7 @@ use std::{
 
 use tallyrun_executor::Team;
 use tallyrun_protocol::{Checkpoint, ValidatorId};
-use tallyrun_state::{Delta, State};
+use tallyrun_state::{Delta, Snapshot, State};
 
 use super::{Job, SnapshotStore, delta_writer, schedule::Schedule, writer};
 use crate::{certification::ExecutedBlock, setup::config::History};
@@ -123,6 +123,15 @@ impl Saver {
         if state.logs_changes_above().is_none() {
             state.log_changes_above(block.checkpoint.height);
         }
+        self.hand_over(snapshot, block, is_close);
+    }
+
+    /// For one that was begun before its `block` had committed.
+    pub(crate) fn save_begun(&mut self, snapshot: Snapshot, block: &Arc<ExecutedBlock>) {
+        self.hand_over(snapshot, block, false);
+    }
+
+    fn hand_over(&mut self, snapshot: Snapshot, block: &Arc<ExecutedBlock>, is_close: bool) {
         self.last_was_a_close = is_close;
         let job = Job::new(writer::Begun { snapshot, is_close }, block, &self.snapshots_wanted);
         // The writer is gone only when the validator is stopping.
