@@ -15,7 +15,7 @@ const GATHER_US: u64 = 24_000;
 /// One that gathers for no time looks so often for room in its window.
 const LOOK_US: u64 = 5_000;
 /// So many entries fit in an envelope, however large their numbers.
-pub(super) const MOST_ENTRIES: usize = 2_500;
+const MOST_ENTRIES: usize = 2_500;
 
 struct Alone(Entry);
 
