@@ -54,6 +54,8 @@ impl Consensus {
         // If more than f wait, then an honest lane does, which the seats have.
         let mut tips = match waiting.len() <= self.committee.max_faulty() {
             true => {
+                // Those who fetched an unsigned batch would throw it away, and fetch it again in every view.
+                waiting.retain(|batch| self.authenticate(batch));
                 self.lease.have_waited.extend(lanes.into_iter().map(|lane| (lane, view)));
                 Vec::from_iter(waiting.iter().map(|batch| (batch.lane, batch.tip())))
             }

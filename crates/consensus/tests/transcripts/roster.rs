@@ -183,6 +183,17 @@ fn a_batch_that_waits_is_announced_and_one_that_is_announced_is_fetched() {
     assert!(s.sent().any(|sent| sent == (&[ValidatorId(3)][..], &request)));
 }
 
+/// Whoever fetched it would throw it away, and fetch it again in the next view.
+#[test]
+fn a_batch_that_waits_unsigned_is_not_announced() {
+    let mut s = Stage::with_roster();
+    let body = BatchBody::clone(&s.batch(LANE, Tip::START, "waits"));
+    s.hear(LANE, Message::Batch(Batch::new(BatchBody { signature: Signature([0; 64]), ..body })));
+    (0..5).for_each(|_| pass_view(&mut s, 200, &[]));
+    assert!(!s.sent().any(|(_, message)| matches!(message, Message::Waiting(_))));
+    assert_eq!(s.suspects(), [LANE]);
+}
+
 #[test]
 fn a_leader_whose_views_are_a_little_slow_again_and_again_is_complained_of() {
     let mut s = Stage::with_roster();
