@@ -20,6 +20,8 @@ State: open
 
 **Why it is open.** The two views after a start are a rule of safety, in each epoch. A bench that acts sooner, or outlasts an epoch, changes who leads, and so takes a new version of the protocol. Neither was built.
 
-**Test.** The runs `sim-late-restart-` in `.ci/seeds` are expected to fail. Moving the decision to sync into the core drew all seeds anew. The bug then showed in 1254 and 23380, of the 13,500 that were run, so at the same rate as before.
+**Test.** The run `sim-late-restart-1795` in `.ci/seeds` is expected to fail. Moving the decision to sync into the core drew all seeds anew. The bug then showed in 1254 and 23380, of the 13,500 that were run, so at the same rate as before.
 
 Asking a near peer first for a gap gave some seeds another course. In 1795 the liar now gets three of five views after the healing, and a second reader confirmed that this is the same bug. Of the first 15,000 seeds, one failed before that change and three after it (1254, 1795 and 7349). Those counts are too small to tell the rates apart.
+
+Since authors send their unordered batches after a restart, 1254 takes another course and passes. It is an ordinary seed again.

@@ -15,8 +15,8 @@ pub(crate) struct Attendance {
     is_quiet: Vec<bool>,
     /// By seat: the highest that its beats have named. So it does not matter in which order they come.
     first_turns: Vec<View>,
-    /// Whether somebody started while the last epoch was closing. Rule 10 keeps it out of our first two views.
-    began_with_starter: bool,
+    /// So many started while the last epoch was closing. Rule 10 keeps them out of our first two views.
+    first_starters: usize,
 }
 
 impl Attendance {
@@ -25,19 +25,20 @@ impl Attendance {
             max_faulty: committee.max_faulty(),
             is_quiet: vec![false; committee.seats()],
             first_turns: vec![View(0); committee.seats()],
-            began_with_starter: false,
+            first_starters: 0,
         }
     }
 
     /// `closing` is the view of the last epoch's closing block.
     pub(crate) fn follow(&mut self, last: &Self, closing: View) {
-        self.began_with_starter = last.has_starter(closing);
+        self.first_starters = last.starters(closing);
     }
 
-    /// Whether rule 6 may well keep somebody out of this view.
-    pub(crate) fn has_starter(&self, view: View) -> bool {
-        self.began_with_starter && view <= View(2)
-            || self.first_turns.iter().any(|&first_turn| first_turn >= view + FIRST_TURN_AFTER)
+    /// How many rule 6 may well keep out of this view.
+    pub(crate) fn starters(&self, view: View) -> usize {
+        let sits_out = |first_turn: &&View| **first_turn >= view + FIRST_TURN_AFTER;
+        let announced = self.first_turns.iter().filter(sits_out).count();
+        if view <= View(2) { announced.max(self.first_starters) } else { announced }
     }
 
     /// Finds those from whom nothing has come for `quiet_ms`. Returns whether they have changed.

@@ -249,6 +249,37 @@ fn the_first_batch_after_a_pause_is_sent_once() {
     assert_eq!(receivers(&s, |sent| matches!(sent, Message::Batch(_))), [1, 2, 3]);
 }
 
+#[test]
+fn the_unordered_part_of_the_own_lane_is_sent_once_after_a_start_unless_others_are_voting() {
+    let mut s = Stage::new();
+    for envelope in ["the first", "the second"] {
+        s.wait(DELAY_MS);
+        s.handle(Event::Submit(envelope.into()));
+    }
+    let sequences = |s: &Stage| {
+        let to_3 = s.sent().filter(|(to, _)| to.iter().any(|to| to.0 == 3));
+        Vec::from_iter(to_3.filter_map(|(_, sent)| match sent {
+            Message::Batch(batch) => Some(batch.tip().sequence),
+            _ => None,
+        }))
+    };
+    s.transcript();
+    s.restart();
+    assert_eq!(sequences(&s), [0; 0]);
+    s.answer_probes(s.certificates(&s.tip, None));
+    s.wait(DELAY_MS);
+    assert_eq!(sequences(&s), [1, 2]);
+
+    s.transcript();
+    s.restart();
+    let b10 = s.block(&s.tip, 10);
+    s.show(1, s.certificates(&s.tip, None));
+    (1..3).for_each(|voter| s.hear(voter, s.vote(voter, &b10)));
+    s.answer_probes(s.certificates(&s.tip, None));
+    assert!(s.status().answer_from.is_some());
+    assert_eq!(sequences(&s), [2], "only the last is repeated, as at any time");
+}
+
 /// A leader that is short of votes waits only for those who have asked it for batches by then.
 #[test]
 fn a_liar_that_sends_some_of_the_batches_cannot_put_off_the_request_to_the_leader() {
@@ -288,6 +319,21 @@ fn no_early_block_is_made_after_a_failed_view_while_somebody_is_starting() {
     s.propose_with(&b11, s.certificates(&s.tip, Some(10)));
     s.wait(DELAY_MS);
     assert_eq!(s.transcript(), ["vote 11"]);
+}
+
+/// Sixteen can spare five votes.
+#[test]
+fn an_early_block_is_made_after_a_failed_view_if_few_are_starting() {
+    for (starters, expected) in [(1, &["vote 11", "propose 12"][..]), (2, &["vote 11"])] {
+        let mut s = Stage::leading(16);
+        let b11 = s.block(&s.tip, 11);
+        for other in (1..16).filter(|&other| other != b11.author.0).take(starters) {
+            s.hear(other, Message::Beat { first_turn: b11.view + 3 });
+        }
+        s.propose_with(&b11, s.certificates(&s.tip, Some(10)));
+        s.wait(DELAY_MS);
+        assert_eq!(s.transcript(), expected);
+    }
 }
 
 #[test]
