@@ -48,9 +48,31 @@ pub(super) enum Failure {
     Lied(Falsehood),
 }
 
+/// Where replies come from, and the clock by which they are waited for. Tests play hours on one of their own.
+pub(super) trait Inbox {
+    fn now(&self) -> Instant;
+    fn expect(&self, sources: &[ValidatorId]);
+    /// Nothing once the deadline has passed.
+    fn receive(&self, deadline: Instant) -> Result<Option<(ValidatorId, Reply)>, Stopped>;
+}
+
+impl Inbox for Receiver<Reply> {
+    fn now(&self) -> Instant {
+        Instant::now()
+    }
+
+    fn expect(&self, sources: &[ValidatorId]) {
+        Receiver::expect(self, sources);
+    }
+
+    fn receive(&self, deadline: Instant) -> Result<Option<(ValidatorId, Reply)>, Stopped> {
+        Receiver::receive(self, deadline)
+    }
+}
+
 pub(super) struct Fetcher<'a> {
     ask: &'a dyn Fn(ValidatorId, Request),
-    replies: &'a Receiver<Reply>,
+    replies: &'a dyn Inbox,
     pub accounts: Accounts,
     /// The highest first. No two overlap.
     errands: VecDeque<Errand>,
@@ -76,7 +98,7 @@ struct Errand {
 type Fetched<C> = (ValidatorId, Vec<(<C as Content>::Height, u64)>);
 
 impl<'a> Fetcher<'a> {
-    pub(super) fn new(ask: &'a dyn Fn(ValidatorId, Request), replies: &'a Receiver<Reply>) -> Self {
+    pub(super) fn new(ask: &'a dyn Fn(ValidatorId, Request), replies: &'a dyn Inbox) -> Self {
         Self {
             ask,
             replies,
@@ -146,7 +168,7 @@ impl<'a> Fetcher<'a> {
     }
 
     fn finish_first<C: Content>(&mut self, content: C) -> Result<Option<Fetched<C>>, Stopped> {
-        let (started, mut page) = (Instant::now(), Page::of(content));
+        let (started, mut page) = (self.replies.now(), Page::of(content));
         let Errand { peer, request, .. } = self.errands[0];
         let failure = self.read_first(&mut page)?;
         self.errands.pop_front();
@@ -154,14 +176,14 @@ impl<'a> Fetcher<'a> {
         if let Some(heights) = (USUAL_BYTES * page.heights.len() as u64).checked_div(page.bytes()) {
             self.page_heights = (request.wanted, heights.clamp(1, PAGE_HEIGHTS as u64));
         }
-        self.accounts.charge(peer, started.elapsed());
+        self.accounts.charge(peer, self.replies.now() - started);
         if let Some(failure) = failure {
             self.sources.retain(|&source| source != peer);
             self.errands.retain(|errand| errand.peer != peer);
             self.failures.push((peer, failure));
         }
         self.rest_until(started + time_for(page.bytes()))?;
-        self.waited += started.elapsed();
+        self.waited += self.replies.now() - started;
         Ok((!page.heights.is_empty()).then_some((peer, page.heights)))
     }
 
@@ -213,19 +235,19 @@ impl<'a> Fetcher<'a> {
 
     fn read_first(&mut self, page: &mut Page<impl Content>) -> Result<Option<Failure>, Stopped> {
         let Errand { peer, request, .. } = self.errands[0];
-        let (started, mut bytes) = (Instant::now(), 0);
+        let (started, mut bytes) = (self.replies.now(), 0);
         let mut due = started + ASK_AGAIN_AFTER;
         loop {
             let answers = 1 + (bytes / ANSWER_BYTES) as u32;
             let patience = if page.parts == 0 { MAX_SILENCE } else { MAX_ANSWER_TIME * answers };
-            if started.elapsed() >= patience {
+            if self.replies.now() - started >= patience {
                 return Ok(Some(Failure::TooSlow));
             }
             let Some(reply) = self.errands[0].unread.pop_front() else {
                 if !self.receive(due)? {
                     // A reply was lost, or the peer has dropped our request to keep within its budget.
                     (self.ask)(peer, Request { skip: page.parts, ..request });
-                    due = Instant::now() + ASK_AGAIN_AFTER;
+                    due = self.replies.now() + ASK_AGAIN_AFTER;
                 }
                 continue;
             };
@@ -241,13 +263,13 @@ impl<'a> Fetcher<'a> {
             if reply.then == Then::AskForTheRest {
                 (self.ask)(peer, Request { skip: page.parts, ..request });
             }
-            (bytes, due) = (bytes + reply.parts.len(), Instant::now() + ASK_AGAIN_AFTER);
+            (bytes, due) = (bytes + reply.parts.len(), self.replies.now() + ASK_AGAIN_AFTER);
         }
     }
 
     /// Between two parts of a long job. Returns false if the validator is stopping.
     pub(super) fn pause(&mut self) -> bool {
-        self.rest_until(Instant::now() + PAUSE).is_ok()
+        self.rest_until(self.replies.now() + PAUSE).is_ok()
     }
 
     pub(super) fn rest_until(&mut self, deadline: Instant) -> Result<(), Stopped> {

@@ -202,7 +202,11 @@ fn many_pages_are_on_their_way_and_one_honest_source_fills_the_holes_that_the_ot
     };
     let (mut fetcher, mut filled) = (Fetcher::new(&ask, &replies), Vec::new());
     fetcher.begin_turn(vec![honest, short, false_, empty, mute]);
-    while let Some(WholeHeight { checkpoint: next, .. }) = truth.heights.get(filled.len()) {
+    // Each round brings a height or ends a turn, and a turn brings a height or loses a source.
+    for _ in 0..2 * (truth.heights.len() + 5) {
+        let Some(WholeHeight { checkpoint: next, .. }) = truth.heights.get(filled.len()) else {
+            break;
+        };
         let whole = || Whole::new(&truth.epochs, next.id());
         match fetcher.fetch((Wanted::Page, &(Height(1)..=next.height)), whole).unwrap() {
             Some((_, page)) => filled.extend(page.into_iter().map(|(whole, _)| whole)),
@@ -210,7 +214,7 @@ fn many_pages_are_on_their_way_and_one_honest_source_fills_the_holes_that_the_ot
         }
         assert!(requests.get() >= 15);
     }
-    assert!(filled == truth.heights);
+    assert!(filled == truth.heights, "{} heights have come", filled.len());
     let mut failures = fetcher.failures;
     failures.sort_by_key(|&(peer, _)| peer);
     let lied = Failure::Lied(Falsehood::Checkpoint);

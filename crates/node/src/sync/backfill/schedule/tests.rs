@@ -1,19 +1,87 @@
+use std::{
+    cell::{Cell, RefCell},
+    mem,
+};
+
+use bytes::Bytes;
+use tallyrun_protocol::codec;
+
 use super::*;
+use crate::{
+    frames::backfill::{Reply, Request, Then, Wanted},
+    sync::{
+        backfill::{
+            fetcher::{Fetcher, Inbox},
+            page::Plain,
+        },
+        replies::Stopped,
+    },
+};
 
 const HONEST: ValidatorId = ValidatorId(0);
 const LIAR: ValidatorId = ValidatorId(1);
 const SECOND: Duration = Duration::from_secs(1);
 
-/// The thread, on a clock of its own.
+/// How long a peer takes over the task with this top, and whether it gives anything.
+type Answers<'a> = &'a dyn Fn(ValidatorId, u64) -> (Duration, bool);
+
+/// The peers, on a clock that moves only while the thread waits for them.
+struct Peers<'a> {
+    answer: Answers<'a>,
+    now: Cell<Instant>,
+    on_the_way: RefCell<Vec<(Instant, ValidatorId, Reply)>>,
+    /// By nonce, since a request is repeated while its answer takes long.
+    asked: RefCell<Vec<(u64, (ValidatorId, u64))>>,
+}
+
+impl Peers<'_> {
+    /// One who gives a height begins at once, and takes its time to end the page.
+    fn ask(&self, peer: ValidatorId, Request { nonce, top, .. }: Request) {
+        let mut asked = self.asked.borrow_mut();
+        if asked.last().is_some_and(|&(last, _)| last == nonce) {
+            return;
+        }
+        asked.push((nonce, (peer, top.0)));
+        let ((time, gives), now) = ((self.answer)(peer, top.0), self.now.get());
+        let mut on_the_way = self.on_the_way.borrow_mut();
+        if gives {
+            let parts = codec::encode(&top).into();
+            on_the_way.push((
+                now,
+                peer,
+                Reply { nonce, position: 0, parts, then: Then::AnotherReply },
+            ));
+        }
+        let end =
+            Reply { nonce, position: gives.into(), parts: Bytes::new(), then: Then::EndOfPage };
+        on_the_way.push((now + time, peer, end));
+        on_the_way.sort_by_key(|&(at, ..)| at);
+    }
+}
+
+impl Inbox for Peers<'_> {
+    fn now(&self) -> Instant {
+        self.now.get()
+    }
+
+    fn expect(&self, _: &[ValidatorId]) {}
+
+    fn receive(&self, deadline: Instant) -> Result<Option<(ValidatorId, Reply)>, Stopped> {
+        let mut on_the_way = self.on_the_way.borrow_mut();
+        let is_due = on_the_way.first().is_some_and(|&(at, ..)| at <= deadline);
+        let next = is_due.then(|| on_the_way.remove(0));
+        self.now.set(next.as_ref().map_or(deadline, |&(at, ..)| at).max(self.now.get()));
+        Ok(next.map(|(_, peer, reply)| (peer, reply)))
+    }
+}
+
+/// What the thread keeps from one run to the next.
 struct Thread {
     schedule: Schedule,
     accounts: Accounts,
     connected: Vec<ValidatorId>,
     now: Instant,
 }
-
-/// How long a peer takes over the task with this top, and whether it gives anything.
-type Answers<'a> = &'a dyn Fn(ValidatorId, u64) -> (Duration, bool);
 
 impl Thread {
     fn new() -> Self {
@@ -25,24 +93,26 @@ impl Thread {
     fn run(&mut self, tops: &[u64], seconds: u32, answer: Answers) -> Vec<(ValidatorId, u64)> {
         let task = |&top: &u64| Task { way: Way::Whole, gap: Height(top)..=Height(top) };
         let tasks = Vec::from_iter(tops.iter().map(task));
-        let (end, mut asked) = (self.now + seconds * SECOND, Vec::new());
-        while self.now < end {
-            let next = self.schedule.next(&tasks, (&self.connected, &self.accounts), self.now);
-            let Some((task, mut sources)) = next else {
-                self.now += SECOND;
+        let (on_the_way, asked) = Default::default();
+        let peers = Peers { answer, now: Cell::new(self.now), on_the_way, asked };
+        let ask = |peer, request| peers.ask(peer, request);
+        let mut fetcher = Fetcher::new(&ask, &peers);
+        fetcher.accounts = mem::take(&mut self.accounts);
+        while peers.now() < self.now + seconds * SECOND {
+            let next =
+                self.schedule.next(&tasks, (&self.connected, &fetcher.accounts), peers.now());
+            let Some((task, sources)) = next else {
+                fetcher.rest_until(peers.now() + SECOND).unwrap();
                 continue;
             };
-            let peer = *sources.iter().min_by_key(|&&peer| self.accounts.taken(peer)).unwrap();
-            let (time, gives) = answer(peer, task.gap.end().0);
-            self.accounts.floor = self.accounts.taken(peer);
-            self.accounts.charge(peer, time);
-            self.now += time;
-            asked.push((peer, task.gap.end().0));
-            sources.retain(|&source| gives || source != peer);
-            let left = (&self.connected[..], &sources[..]);
-            self.schedule.note(&task, (Ok(gives), Duration::ZERO), left, self.now);
+            fetcher.begin_turn(sources);
+            let any_height = || Plain::<Height>(Box::new(|_| Ok(true)));
+            let page = fetcher.fetch((Wanted::Page, &task.gap), any_height).unwrap();
+            let left = (&self.connected[..], &fetcher.sources[..]);
+            self.schedule.note(&task, (Ok(page.is_some()), Duration::ZERO), left, peers.now());
         }
-        asked
+        (self.accounts, self.now) = (fetcher.accounts, peers.now());
+        peers.asked.take().into_iter().map(|(_, asked)| asked).collect()
     }
 }
 
@@ -59,7 +129,7 @@ fn the_latest_gap_comes_first_and_those_below_it_wait_while_all_supply_it() {
 #[test]
 fn a_liar_that_drips_any_number_of_gaps_has_only_its_share_of_the_time() {
     let answer = |peer, top| match peer {
-        LIAR => (30 * SECOND, true),
+        LIAR => (30 * SECOND - Duration::from_millis(1), true),
         _ if top == 2 => (SECOND, true),
         _ => (SECOND / 100, false),
     };
