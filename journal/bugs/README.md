@@ -528,7 +528,7 @@ The letters of these ids name the part that was being tested.
 | [RE12](re12-verify-takes-false-signatures.md) | `verify` passes a receipt with a false signature, or with a second, false `outcomes` |
 | [RE13](re13-status-unknown.md) | Under retention, `submit --status` can say `unknown` of what it could know |
 | [RE14](re14-chosen-chain-never-goes-on.md) | after the runbook for a second chain, the chosen chain never went on |
-| [RE15](re15-restart-in-a-long-stall.md) | one restart during a long stall makes the network wait for an operator |
+| [RE15](re15-restart-in-a-long-stall.md) | one restart during a long stall made the network wait for an operator |
 | [RE16](re16-rejected-chain-goes-on.md) | a forked validator joined the other chain, so choosing its chain went on with the rejected one |
 | [RE17](re17-read-from-before-the-start.md) | in a stall, a restarted validator answered from before its start |
 | [RE20](re20-pruned-ending.md) | An end that all have pruned is answered as not yet known |

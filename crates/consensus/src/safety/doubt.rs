@@ -3,10 +3,11 @@
 //! The driver judges this at a start, and again for as long as the doubt lasts. A doubt that has ended
 //! does not come back: such a node is like one that has run ever since.
 
+use serde::Serialize;
 use strum::{IntoStaticStr, VariantNames};
-use tallyrun_protocol::{Block, Epochs, Genesis, Timestamp};
+use tallyrun_protocol::{Block, Digest, Epoch, Epochs, Genesis, Timestamp};
 
-use crate::Recovered;
+use crate::{Record, Recovered, Safety};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, IntoStaticStr, VariantNames)]
 #[strum(serialize_all = "snake_case")]
@@ -26,7 +27,8 @@ pub enum Doubt {
 /// What is known of a disk. Its times are those of a system clock, without the governors' offset.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Provenance {
-    /// Of the last committed block, or else of the genesis. A disk that was lost has none.
+    /// Of the last committed block, or else of the genesis. A disk that was lost has none. If the validator
+    /// has since run beyond doubt at this very [`Position`], it is the end of that time.
     pub last_block: Option<Timestamp>,
     pub is_copy: bool,
     /// When its operator last said that the network has not gone on without it.
@@ -53,14 +55,15 @@ impl Provenance {
         }
     }
 
-    /// What a disk gives for [`Self::last_block`].
+    /// What a disk gives for [`Self::last_block`]. `ran_until` must have been noted at the disk's [`Position`].
     pub fn last_block_of(
         disk: &Recovered,
         genesis: &Genesis,
         epochs: &Epochs,
+        ran_until: Option<Timestamp>,
     ) -> Option<Timestamp> {
         let time = disk.root.as_ref().map_or(genesis.time, |root| Self::date(root, epochs));
-        disk.safety.is_some().then_some(time)
+        disk.safety.is_some().then_some(time.max(ran_until.unwrap_or(time)))
     }
 
     /// What a system clock showed when the block was made. A later epoch's offset does not change that.
@@ -68,6 +71,38 @@ impl Provenance {
         let committee = epochs.committee(block.epoch);
         let ahead_ms = committee.map_or(0, |committee| committee.record().clock_ahead_ms);
         Timestamp(block.time.0.saturating_sub(ahead_ms))
+    }
+}
+
+/// All that a validator's word as a witness rests on. One that starts at the position at which it stopped has
+/// forgotten no vote, no certificate, no commit and no end of an epoch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Position {
+    safety: Option<Safety>,
+    root: Option<Digest>,
+    epoch: Epoch,
+}
+
+impl Position {
+    /// `epoch` is the latest that is proven.
+    pub fn of(disk: &Recovered, epoch: Epoch) -> Self {
+        Self { safety: disk.safety.clone(), root: disk.root.as_ref().map(Block::id), epoch }
+    }
+
+    /// Returns whether the record changes it.
+    pub fn follow(&mut self, record: &Record) -> bool {
+        match record {
+            Record::Safety(safety) if self.safety.as_ref() != Some(safety) => {
+                self.safety = Some(safety.clone());
+            }
+            Record::Commit(committed) => self.root = Some(committed.block.id()),
+            Record::Restore(block) => self.root = Some(block.id()),
+            Record::Epoch(change) if change.next.epoch > self.epoch => {
+                self.epoch = change.next.epoch;
+            }
+            _ => return false,
+        }
+        true
     }
 }
 

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use rand::RngExt;
 use tallyrun_consensus::{
-    Certificates, Event, Message, Now, Provenance, Record, Replica, ReplicaSetup,
+    Certificates, Event, Message, Now, Position, Provenance, Record, Replica, ReplicaSetup,
 };
 use tallyrun_protocol::{BatchBody, Epoch, EpochChange, Epochs, Height, Timestamp, ValidatorId};
 
@@ -48,6 +48,8 @@ pub(super) struct Machine {
     pub provenance: Provenance,
     /// It outlasts a restart, and so does the date of the last block before it.
     pub is_doubted: bool,
+    /// Where and until when it last ran beyond doubt.
+    pub stall_note: Option<(Position, Timestamp)>,
     /// In such a network, a backup from each epoch that it has been in.
     pub archive: BTreeMap<Epoch, Image>,
     pub pace: Pace,
@@ -103,6 +105,7 @@ impl Machine {
             key_epochs: Vec::new(),
             provenance: Provenance::default(),
             is_doubted: false,
+            stall_note: None,
             archive: BTreeMap::new(),
             pace: Pace::BRISK,
             // Liars can buy all the processors that they want.

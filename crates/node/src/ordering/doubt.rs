@@ -99,6 +99,12 @@ impl Judge {
         self.doubt
     }
 
+    /// The present time, if the folder is beyond doubt. No jump ahead counts before [`Self::follow`] has judged it.
+    pub(crate) fn cleared_until(&self, clock: Reading) -> Option<Timestamp> {
+        let judged = Timestamp(clock.now.ms.wrapping_add_signed(self.offset));
+        self.doubt.is_none().then(|| judged.min(clock.kept()).min(clock.now.wall))
+    }
+
     /// The clock may yet be put right, and the operator may yet confirm the folder. A clock that went back
     /// with the disk shows the folder's age only once it is put right.
     pub(crate) fn review(&mut self, clock: Reading) -> Result<()> {
@@ -312,6 +318,18 @@ mod tests {
             judge.follow(clock(DAY_MS, 0), fetched).unwrap();
             assert_eq!(judge.doubt(), Some(Doubt::Old { ms: Timestamp::DAY_MS }), "{restarts}");
         }
+    }
+
+    #[test]
+    fn neither_a_doubt_nor_a_jump_ahead_adds_to_the_time_for_which_it_has_run() {
+        let (_folder, config) = folder();
+        Note::Joined.write(&config.data).unwrap();
+        let running = Judge::new(config.clone(), Some(TIME), clock(0, 0)).unwrap();
+        for clock in [clock(0, 0), clock(DAY_MS, DAY_MS), clock(DAY_MS, 0)] {
+            assert_eq!(running.cleared_until(clock), Some(TIME));
+        }
+        let in_doubt = Judge::new(config, Some(TIME), clock(DAY_MS, 0)).unwrap();
+        assert_eq!(in_doubt.cleared_until(clock(DAY_MS, 0)), None);
     }
 
     #[test]

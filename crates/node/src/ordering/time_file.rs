@@ -81,14 +81,17 @@ impl TimeFile {
 }
 
 /// The file's first word, if the whole file is the `line` for it.
-fn read_number<T: FromStr + Copy>(path: &Path, line: impl Fn(T) -> Option<String>) -> Option<T> {
+pub(super) fn read_number<T: FromStr + Copy>(
+    path: &Path,
+    line: impl Fn(T) -> Option<String>,
+) -> Option<T> {
     let text = fs::read_to_string(path).ok()?;
     let number = text.split_whitespace().next()?.parse().ok()?;
     (text == line(number)?).then_some(number)
 }
 
 /// In place and at one length, so that a kill leaves it whole, and a full disk does not matter.
-fn overwrite(path: &Path, line: &str) -> io::Result<()> {
+pub(super) fn overwrite(path: &Path, line: &str) -> io::Result<()> {
     let file = fs::File::options().write(true).create(true).truncate(false).open(path)?;
     file.write_all_at(line.as_bytes(), 0).and_then(|()| file.set_len(line.len() as u64))
 }

@@ -3,7 +3,7 @@
 use std::{fs, ops::Range, time::Duration};
 
 use tallyrun_node::{Hooks, confirm};
-use tallyrun_protocol::api::Code;
+use tallyrun_protocol::{Timestamp, api::Code};
 use tokio::time::sleep;
 
 use crate::{
@@ -198,6 +198,62 @@ async fn after_a_long_outage_it_takes_f_and_one_more_who_stayed_up_or_confirm() 
     // The first two words are older than the limit by now, but their validators have run ever since.
     confirm(network.config(2)).unwrap();
     network.settle(6, &network.payment(1, 100_000)).await;
+}
+
+/// How long a folder stays beyond doubt in the two tests of a stall.
+const STALL_LIMIT_MS: u64 = 10_000;
+
+/// Waits until the validator has noted that it was running when a block of this time was over the limit.
+async fn has_outlasted(network: &mut Network, validator: usize, block: Timestamp) {
+    let file = network.config(validator).data.join("RUNNING");
+    eventually(async || {
+        let noted: u64 = fs::read_to_string(&file).ok()?.split_whitespace().next()?.parse().ok()?;
+        (noted > block.0 + STALL_LIMIT_MS + 1_000).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn one_that_is_restarted_in_a_long_stall_still_counts_as_having_stayed_up() {
+    let mut network = Network::running(4).await;
+    (0..2).for_each(|validator| network.stop(validator));
+    sleep(Duration::from_secs(1)).await;
+    let last_block = network.until(2, |_| true).await.time;
+    has_outlasted(&mut network, 2, last_block).await;
+    network.stop(2);
+    for validator in [2, 1, 0] {
+        network.config(validator).peers.max_absence_ms = STALL_LIMIT_MS;
+        network.start(validator, Hooks::default());
+    }
+    network.settle(0, &network.payment(1, 100_000)).await;
+}
+
+/// A backup that is written over a folder leaves the files that it lacks.
+#[tokio::test]
+async fn the_note_of_a_stall_does_not_vouch_for_an_old_backup_beside_it() {
+    let mut network = Network::running(4).await;
+    for validator in 0..2 {
+        back_up(&mut network, validator, Backup::Image);
+        network.start_the_rest().await;
+    }
+    network.stop(2);
+    network.settle(0, &network.payment(SPENT, 100_000)).await;
+    let paid = network.until(0, |_| true).await;
+    network.stop(3);
+    for validator in 0..2 {
+        has_outlasted(&mut network, validator, paid.time).await;
+    }
+    for validator in 0..2 {
+        network.stop(validator);
+        let data = &network.config(validator).data;
+        fs::copy(data.join("RUNNING"), data.with_extension("backup").join("RUNNING")).unwrap();
+        restore(&mut network, validator);
+        network.config(validator).peers.max_absence_ms = STALL_LIMIT_MS;
+    }
+    (0..3).for_each(|validator| network.start(validator, Hooks::default()));
+    stay_in_doubt(&network, &[0, 1], "s old").await;
+    network.start_the_rest().await;
+    goes_on_from(&network, &paid).await;
 }
 
 /// As at an upgrade from release 0.3.0, which wrote no `ORIGIN`.

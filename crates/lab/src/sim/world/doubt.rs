@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tallyrun_consensus::{Event, Provenance};
+use tallyrun_consensus::{Event, Position, Provenance};
 use tallyrun_protocol::{Committee, Epoch, Timestamp};
 
 use super::{Due, World};
@@ -37,11 +37,27 @@ impl World {
         let process = machine.process.as_mut().expect("it has just started");
         let (disk, epochs) = (machine.disk.synced.recovered(), process.core.epochs());
         if !machine.is_doubted {
+            let position = Position::of(&disk, epochs.latest().epoch());
+            let note = machine.stall_note.as_ref().filter(|(noted, _)| *noted == position);
+            let ran_until = note.map(|&(_, time)| time);
             machine.provenance.last_block =
-                Provenance::last_block_of(&disk, &self.cast.genesis, epochs);
+                Provenance::last_block_of(&disk, &self.cast.genesis, epochs, ran_until);
         }
         let is_doubted = self.has_doubt(life.machine);
         self.set_doubt(life, is_doubted);
+    }
+
+    /// Comes just before a process ends. The note is thus as fresh as can be, and no backup takes it away.
+    pub(super) fn note_stall(&mut self, machine: usize) {
+        let (date, has_rule_12) = (self.date(), self.has_rule_12());
+        let machine = &mut self.machines[machine];
+        if let Some(process) =
+            machine.process.as_ref().filter(|_| has_rule_12 && !machine.is_doubted)
+        {
+            let epoch = process.core.epochs().latest().epoch();
+            let position = Position::of(&machine.disk.synced.recovered(), epoch);
+            machine.stall_note = Some((position, date));
+        }
     }
 
     fn has_rule_12(&self) -> bool {
