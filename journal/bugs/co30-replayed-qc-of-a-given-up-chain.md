@@ -14,8 +14,9 @@ With the blocks too, it says `FORKED` again. Nothing is lost: `tallyrun choose-c
 | Remember the QCs that were given up (on paper) | A survivor has heard one of thousands, or none |
 | Take no QC before its block until the epoch ends (on paper) | Rule 6 counts on the QCs in the answers to a probe, so a restart could fork the chosen chain |
 | Go on from a view beyond the other chain's (on paper) | Only a QC or a TC begins a view, and nobody knows how far the other got |
-| Sign under a new name after the choice (on paper) | That is a new version of the protocol |
+| Sign under a new name after the choice (on paper) | See below |
 
-The runbook now ends the epoch at once, which narrows it to those minutes.
+**Why it stays in protocol 3.** Only a new name would tell the QCs apart, and all validators and clients must agree on it. An epoch is such a name, and the runbook ends the epoch at once, which narrows the bug to those minutes.
+To get one without a commit, each operator's word would have to change what a validator signs under. One mistaken command could then make it vote twice in a view, so a rare loss of time after a fork would be traded for a new way to fork.
 
 **Test.** `the_qc_of_a_chain_that_was_given_up_does_not_stop_the_chosen_one`, which is expected to fail.

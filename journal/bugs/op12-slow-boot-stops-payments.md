@@ -22,4 +22,5 @@ State: open
 
 **What is left.** If no more than f of those that run had the right time at their start, the correction waits [like one of all clocks](u3-glitch-moves-block-time.md). Each then sees exactly what it sees in CO2's test, where the jump is false.
 So does one that comes after a QC for another's block with the same slow time, or is followed by a restart of the process.
+It stays for [OP23's reason](op23-correction-of-all-clocks.md): the stored chain is older than either time, so nothing that a validator knows tells the two cases apart.
 [`op12_most_boot_slow.py`](../../tests/known-bugs/op12_most_boot_slow.py) shows the first, and is expected to fail.

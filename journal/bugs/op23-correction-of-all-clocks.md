@@ -17,6 +17,7 @@ That lasts 3 s and as much as the step exceeds 30 s, up to ten minutes. Nothing 
 | Take envelopes that are dated by the new time | The horizon of an expiry is a rule of the ledger, and goes by block time |
 | Let an operator vouch for the jump | It could end the wait, but not within 5 s, and is a new command |
 
-No rule that goes by the clocks alone keeps both promises. Steps of under 30 s are each believed after 3 s.
+**Why it stays.** No rule that goes by the clocks alone keeps both promises, and a wait of minutes is the lesser harm. Steps of under 30 s are each believed after 3 s, and operators can [end the wait](../../docs/operate/operating.md#a-wrong-clock) by a restart.
+The rule is each validator's own, so another needs no new protocol.
 
 **Test.** [`op23_correction_of_all_clocks.py`](../../tests/known-bugs/op23_correction_of_all_clocks.py) is expected to fail. With a step of 20 s it passes.
