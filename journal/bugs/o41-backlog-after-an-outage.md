@@ -37,7 +37,7 @@ After the outage their blocks are full or empty, and two or three views fail bes
 
 ## The seeds 570 and 574
 
-These are the first that `sim-late-lane` finds, and their cause is another. The late validator has just lost its disk, and executes the whole chain again, at the simulator's 120 blocks a second.
+These were the first that `sim-late-lane` found, until a change to restarts made that 960. Their cause is another. The late validator has just lost its disk, and executes the whole chain again, at the simulator's 120 blocks a second.
 
 | ms after the healing | 570 | 574 |
 |---|---|---|
