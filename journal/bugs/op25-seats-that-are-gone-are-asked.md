@@ -11,6 +11,6 @@ State: fixed
 **Fix.** The way to a gone place is closed, so no code can dial it. The roster and those loops have only `Client::places`, which also leaves out a URL's repeats.
 Dropping the lines, as Python does, would have moved the places, which are seats in `--validator`, `status` and Java's `home`.
 
-**Cost.** A URL that is listed several times gets one connection, [unless it is the only one](cl61-one-balancer-in-all-lines.md). `status` does not ask a seat that is marked by mistake, and says that it is marked.
+**Cost.** A URL that is listed several times gets one connection at a time, [unless it is the only one](cl61-one-balancer-in-all-lines.md). `status` does not ask a seat that is marked by mistake, and says that it is marked.
 
 **Test.** `they_are_never_dialled_although_all_others_are_silent`.

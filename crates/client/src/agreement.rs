@@ -374,7 +374,7 @@ impl<'a> Panel<'a> {
             client,
             within,
             may_be_small: true,
-            seats: shared.links.iter().map(|_| OnceCell::new()).collect(),
+            seats: shared.links.lines.iter().map(|_| OnceCell::new()).collect(),
             rank: order.clone(),
             order: Mutex::new(order),
         })

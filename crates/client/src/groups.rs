@@ -127,6 +127,7 @@ impl Client {
         let exchange = exchange(link, role, offers, &mut listeners);
         let outcome = timeout(Duration::from_millis(WAIT_MS) + TRANSFER, exchange).await;
         if let Err(failure) = outcome.unwrap_or_else(|_| Err(link.timed_out())) {
+            link.note(&failure);
             for listener in listeners.into_iter().flatten() {
                 listener.send(Heard { body: Err(failure.clone()), sequel: None }).ok();
             }
@@ -176,7 +177,8 @@ async fn exchange(
             report.kind == ReportKind::Interim && !mem::replace(&mut has_had_interim[place], true);
         let (next_listener, sequel) = goes_on.then(oneshot::channel).unzip();
         listeners[place] = next_listener;
-        listener.send(Heard { body: reports::body_of(report), sequel }).ok();
+        let body = reports::body_of(report).inspect_err(|failure| link.note(failure));
+        listener.send(Heard { body, sequel }).ok();
     }
 }
 

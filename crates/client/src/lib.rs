@@ -41,6 +41,7 @@ mod later_protocol;
 mod latest;
 mod link;
 mod linked;
+mod links;
 mod lists;
 #[doc(hidden)]
 pub mod locks;

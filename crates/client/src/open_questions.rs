@@ -43,6 +43,7 @@ impl<F> Drop for OpenQuestions<'_, F> {
 #[derive(Clone, Copy)]
 pub(crate) struct Asked {
     pub validator: usize,
+    line: usize,
     pub at_ms: u64,
 }
 
@@ -93,7 +94,8 @@ impl<'a, T, F: Future<Output = Result<T, Failure>>> OpenQuestions<'a, F> {
     /// its whole time, so that a long answer on a slow line does arrive in the end.
     pub(crate) fn put(&mut self, validator: usize, question: F) -> Option<usize> {
         let dropped = (self.open.len() == self.most).then(|| self.open.remove(1).0.validator);
-        self.open.push((Asked { validator, at_ms: self.shared.ms() }, Box::pin(question)));
+        let line = self.shared.links.line_of(validator);
+        self.open.push((Asked { validator, line, at_ms: self.shared.ms() }, Box::pin(question)));
         dropped
     }
 
@@ -114,6 +116,7 @@ impl<'a, T, F: Future<Output = Result<T, Failure>>> OpenQuestions<'a, F> {
             Ok(answer) => return Ok((asked, Some(answer))),
             Err(failure) => self.last_failure.insert(failure),
         };
+        self.shared.links.lines[asked.line].note(failure);
         let is_final = self.undecoded.is_final(self.shared, asked.validator, failure);
         let (mut directory, now) = (self.shared.directory.lock(), self.shared.ms());
         match failure {

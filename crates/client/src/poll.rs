@@ -137,7 +137,7 @@ impl Poll {
             Word::Failed(failure) => Some(failure.clone().into()),
             _ => None,
         });
-        let links = &self.client.0.links;
+        let links = &self.client.0.links.lines;
         let example = example.or_else(|| links.iter().find_map(Link::obstacle).map(Box::new));
         state.lack = Some(if has_ended {
             Failure::UnconfirmedEnd { epoch: latest, needed }

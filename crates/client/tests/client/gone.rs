@@ -1,4 +1,4 @@
-//! A place that is gone, or that repeats a URL, is neither asked nor counted.
+//! A place that is gone, or that repeats a URL, is not counted. The first is never asked either.
 
 use std::{
     collections::BTreeSet,
@@ -6,15 +6,19 @@ use std::{
     time::Duration,
 };
 
-use tallyrun_client::Config;
+use futures::{FutureExt, future::join_all};
+use tallyrun_client::{Config, Socket, Verdict};
 use tallyrun_protocol::{
-    AccountId, Digest, Genesis, Height, PartyId, Timestamp, api::PartyStatus, development,
+    AccountId, Digest, Genesis, Height, PartyId, Timestamp,
+    api::{Code, PartyStatus},
+    development,
 };
+use tokio::net::TcpStream;
 
 use crate::{
     chain::Chain,
     simulated::{self, Answer},
-    stage::envelope,
+    stage::{Act, Stage, envelope},
 };
 
 const MINUTE: Duration = Duration::from_secs(60);
@@ -42,13 +46,16 @@ async fn they_are_never_dialled_although_all_others_are_silent() {
     }));
     let client = simulated::client(&genesis(), Config { home: 7, ..config });
     client.survey().await;
+    // A repeated URL has one place, whose later lines are dialled only once its first has failed.
+    assert_eq!(*dialled.lock().unwrap(), [0, 2, 3, 4].into());
+    assert_eq!(client.places(), [0, 2, 3, 4]);
     client.submit(&envelope(&client), MINUTE).await;
     client.trust(Digest::ZERO, MINUTE).await.unwrap_err();
     client.status(5, MINUTE).await.unwrap_err();
     for places in 0..8 {
         client.elsewhere(places).account(AccountId(0), MINUTE).await.unwrap_err();
     }
-    assert_eq!(*dialled.lock().unwrap(), [0, 2, 3, 4].into());
+    assert_eq!(*dialled.lock().unwrap(), [0, 2, 3, 4, 6, 7].into());
 }
 
 #[tokio::test(start_paused = true)]
@@ -89,7 +96,6 @@ async fn one_url_in_every_line_gets_several_connections() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue CL61")]
 async fn so_do_two_urls_that_share_the_lines() {
     let chain = Chain::new(&genesis());
     let mut config = simulated::config(4, move |place, _| match place {
@@ -99,5 +105,23 @@ async fn so_do_two_urls_that_share_the_lines() {
     config.urls.truncate(2);
     config.urls.extend_from_within(..);
     let client = simulated::client(&genesis(), config);
-    client.account(AccountId(0), MINUTE).await.expect("known issue CL61");
+    client.account(AccountId(0), MINUTE).await.unwrap();
+}
+
+#[tokio::test]
+async fn payments_get_past_validators_that_are_cut_off_behind_two_balancers() {
+    let cut_off = Act::Refuse(Code::NoQuorum, Some(100));
+    let mut stage = Stage::new([cut_off, cut_off, Act::Honest, Act::Honest]).await;
+    let validators = stage.config.urls.clone();
+    stage.config.connector = Some(Arc::new(move |line: usize| {
+        let address = validators[line].trim_start_matches("http://").to_owned();
+        async { Ok(Box::new(TcpStream::connect(address).await?) as Box<dyn Socket>) }.boxed()
+    }));
+    stage.config.urls.truncate(2);
+    stage.config.urls.extend_from_within(..);
+    let client = stage.client();
+    let envelopes = Vec::from_iter((0..16).map(|_| envelope(&client)));
+    let verdicts = join_all(envelopes.iter().map(|it| client.submit(it, MINUTE))).await;
+    assert!(verdicts.iter().all(|it| matches!(it, Verdict::Certified(_))), "{verdicts:?}");
+    assert_eq!(client.places(), [0, 1]);
 }
