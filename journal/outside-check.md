@@ -200,6 +200,9 @@ Again no rule of safety was broken, but **the verdict is a violation.**
 Both fit [C21](bugs/c21-hundred-recover-late.md), in which the machine has no time for the work that follows an outage. Here, though, commits had already resumed, and stopped again as the last third returned.
 We have not proved that it would not happen with more cores.
 
+On 0.5.0 the check runs any schedule among more than 12, and six of its usual runs have 16 validators. With the seed 70123, on five idle cores each, five were clean. In `restarts` a block was pruned before the checker had read it, so it now reads sooner at that size.
+`crowd -n 100` was stopped after 420 s, without a verdict.
+
 ## Not tried
 
 100 validators with 25 million accounts and 40,000 a second. Liars other than twins, a payer whose key is replaced, the quota of assets, proven assets, instructions in bulk files, and one member's export.

@@ -6,6 +6,8 @@ State: open
 
 **How it showed.** `narrow-uplink --seed 2470388296` let 160,082 transactions expire on four cores, and `narrow-one-uplink --seed 1561087289` had a gap of 6.2 s.
 
+With members that sign all they have, `narrow-uplink --seed 7` on 0.5.0 let 1,660 expire on 16 idle cores, and met its other limits.
+
 **Cause.** Views fail over the batches that were taken just before the lines shrank. The expiries are traced only in part. Of three runs of one build, the one that collapsed had 37,976 rescues, and the
 others 17 and 526. That suggests the copies of [K17a](k17a-overload-feeds-itself.md), but does not show which came first.
 
