@@ -109,3 +109,48 @@ for a proposal. The [gentle start of bursts](heavy-member.md#what-it-costs) is o
 5. Does the roster keep 100 validators under 2 s beside 33 liars, and with 33 silent?
 
 The first three need 100 machines of 8 cores for their memory, with one more for the heaviest member and one for the replay. The fourth takes 300 of 2 cores, and the last 100 of 4.
+
+### The machines
+
+All are virtual EPYC machines in five sites, with the `continents` delays, packets of 1,500 bytes of which 0.1% are lost, and socket buffers of 4 MiB. The heaviest member is 50 ms from its validator, which is worse than the target has it.
+
+**The lines are not the limit.** With 102 machines all sending at once, every line carried 200 Mbit/s without loss beyond the 0.1%, and at least 389 of 400. Of 800 they delivered 564 to 798, and took in 742.
+
+**The hosts are.** They withhold processor time, and differently for each set of machines. In the second set a sixth of the machines lost 19% or more of all their cores' time, and that of the heaviest member got a fifth of what it asked for.
+From the third set on we started 12 to 20% more machines, ran eight seconds of short bursts on each, and left out those of each site that were held back most. That was decided before any validator ran.
+
+### National, first run
+
+Just after b1613ae4, with the seed 1799580620, **the load was carried for the first time.** Nothing was refused or expired, a usual second had a p99 of 1,400 ms, and a validator took 1.9 cores and 65 Mbit/s. But the worst member took **2,960 ms.**
+Only 84 machines had finished their check when we stopped, and the heaviest member's was not among them. The report now lists the slowest members' waits by second, and that showed three causes.
+
+| What was slow | Why | The remedy |
+|---|---|---|
+| Every member, at 38, 69 and 135 s, for up to 5 s | The heaviest member could not read its notices as fast as they came. A page had 1 MiB, which is one block's worth, and a follower that was behind asked a random validator for each. So the lab's table of its open instructions grew, and each doubling stopped its sending | Packed pages have 4 MiB, and a follower keeps a source that gains on the chain |
+| Six members, again and again, for 3 to 4 s | Their own validators fell behind in execution. Such a validator has news all the time, only late, so it won every race for the next notice | A follower goes by the age of a notice ([`trail.rs`](../crates/client/src/policy/trail.rs)). And the state's tables, which all doubled in the same blocks, now grow one after another |
+| Every member, in the first three seconds | We think that the heaviest member's envelopes of 125 KB took four round trips on a new connection. They also took half of a fresh lane's credit | Among 100 validators a batcher cuts envelopes at 16 KiB of work |
+
+Our first guess for the pauses at doubling times was the validators' tables. But only a part of each member's trades was slow, and all alike, which pointed at one counterparty.
+The first rule for late notices blamed the validator that had just come to the rescue, since its notice was late too, and went back to the slow one. The second let a liar hold a follower back with pages that were full but slow.
+
+The second run, at 3f8b237c with the staggered tables (seed 1799582250), had all three remedies, so their gains are not known apart. It was on the worst set of machines, where 21 validators fell over 2 s behind.
+The first second went from 4,064 to 2,400 ms, the pauses were gone, and the heaviest member's memory stayed flat. Two members were over 2 s, the worst with **2,416 ms.** We stopped it before its check, and without the heaviest member's record, which was still cancelling its last instructions one envelope at a time.
+
+### A million a second
+
+On that second set it **collapsed** (seed 1799582492): 28% were turned back, and the median was 3.5 s. Fifteen machines lost over a third of their time, and some dropped 300,000 packets. Two of those led in the fourth second, and their views failed.
+Standbys then made copies of a sixth of the envelopes, which were a third of the ordered work, and blocks were full. That is [K17a](bugs/k17a-overload-feeds-itself.md). In the last eight seconds the median was back at 1.4 s.
+
+### Three hundred validators on two cores each
+
+**The network stopped** within seconds of the load's start (seed 1799583075). Even idle, a validator sent 7,000 packets a second, and with its tunnel that took 1.6 of the two cores, counting what the host withheld.
+Under load the sockets overflowed, links went down, and after a minute a validator had 33 of its 299. It did not recover while members kept trying. The target's machine has 8 cores, so this shows that two such cores are too few, and that the links do not bear it well ([U25](bugs/u25-three-hundred-on-two-cores.md)).
+
+### A third silent, and a third lying
+
+These ran at 1f837935 on 100 machines of 4 cores, with 40,000 a second and a million accounts. We stopped both before their checks had ended.
+
+| Case | Seed | Worst member's p99 | Median | Also |
+|---|---|---|---|---|
+| `silent-third` | 1799583900 | **2,384** from 10 s after the crash | 1,424 | No view failed. Every vote is needed, so the slowest machine sets the pace: 3.4 blocks a second |
+| `liars-long` for 130 s | 1799584000 | 1,696 after 13 s, and 3,616 in the first 20 | 1,192 | 2.1 `slow_seconds`. Release 0.4.0 stayed at 3,856 |
