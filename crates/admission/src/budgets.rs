@@ -2,6 +2,8 @@
 
 use std::time::Instant;
 
+use tallyrun_ledger::Holder;
+
 use crate::{
     asker::Asker,
     config,
@@ -10,6 +12,7 @@ use crate::{
     refusal::{Reason, Refusal},
     rescues::RescueBudget,
     room::{Load, Loads, NodeStatus},
+    usage::Usage,
 };
 
 /// An envelope that asks for room.
@@ -22,15 +25,20 @@ pub struct Request {
     pub at: Instant,
 }
 
-/// What each party has had of the lane's credit, and of the rescues.
+/// What each party has had of the lane's credit, of the rescues, and of execution.
 pub struct Budgets {
     credits: Credits,
     rescues: RescueBudget,
+    usage: Usage,
 }
 
 impl Budgets {
     pub fn new(validators: usize, at: Instant) -> Self {
-        Self { credits: Credits::new(at), rescues: RescueBudget::new(validators) }
+        Self {
+            credits: Credits::new(at),
+            rescues: RescueBudget::new(validators),
+            usage: Usage::new(at),
+        }
     }
 
     /// Refuses an envelope for which there is no room, or not for its asker.
@@ -42,6 +50,7 @@ impl Budgets {
         Request { load, purpose, on_its_way, at }: Request,
     ) -> Result<(), Refusal> {
         node_status.accepting(limits, at)?;
+        self.usage.check(load.party.holder, node_status.lag_ms, limits)?;
         node_status.check_room(limits, (pending, on_its_way), load, at)?;
         if purpose == Purpose::Rescue && !self.rescues.allows(&load.party) {
             return Reason::Rescues.refuse("this standby has admitted its share of envelopes");
@@ -63,6 +72,18 @@ impl Budgets {
             self.credits.earn(asker, work);
         }
         self.credits.fade(at);
+    }
+
+    /// Call it with each block too, for the envelopes of all lanes: who has paid for how many transactions. The block
+    /// has been executed `lag_ms` after its commit.
+    pub fn count_usage(
+        &mut self,
+        paid: impl IntoIterator<Item = (Holder, u64)>,
+        lag_ms: u64,
+        limits: &config::Admission,
+        at: Instant,
+    ) {
+        self.usage.executed(paid, lag_ms, limits, at);
     }
 
     /// `work` is the chain's running total at the block that was executed.
