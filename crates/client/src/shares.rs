@@ -1,8 +1,7 @@
 //! Tells counterparties the member's [share](tallyrun_protocol::api::share), and keeps track of theirs.
 //!
-//! It asks its nearest validator for what is new. Any one can withhold shares, so it also asks the others in turn,
-//! but only for what the nearest should have had by now. One that has much of that takes the nearest's place for a
-//! while. It posts its own share to both.
+//! It asks its nearest validator for what is new. Any one can withhold shares, so every other round it also asks another,
+//! each in turn. It posts its own share to both.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -21,11 +20,6 @@ const ROUND: Duration = Duration::from_millis(250);
 const CALM_STRIDE: u64 = 4;
 /// An answer that takes longer has been overtaken by the next.
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
-/// A member announces no more often, and a share reaches every validator in less.
-const SLACK_MS: u64 = 1_000;
-/// A validator that has so many shares which the source lacks takes its place, for so long.
-const TELLING: usize = 3;
-const SOURCE_LASTS: Duration = Duration::from_secs(60);
 /// A share that has not changed is signed anew after this.
 const RENEWAL_MS: u64 = 2_000;
 /// A member that has had no trade for so long asks nothing.
@@ -56,8 +50,7 @@ struct State {
 enum Done {
     Keys(Option<Vec<PublicKey>>),
     Signed(Option<Share>),
-    /// From a validator, which may have been asked only for what the source lacks.
-    Heard(Option<usize>, Vec<Share>),
+    Heard(Vec<Share>),
 }
 
 impl Shares {
@@ -88,7 +81,6 @@ impl Shares {
             has_heard: false,
             own: None,
             is_signing: false,
-            source: None,
             other: rand::random::<u16>().into(),
             steps: FuturesUnordered::new(),
         };
@@ -118,8 +110,6 @@ struct Talk<'a> {
     has_heard: bool,
     own: Option<Share>,
     is_signing: bool,
-    /// Who is asked in place of the nearest, and since when.
-    source: Option<(usize, Instant)>,
     /// Counts through the validators.
     other: usize,
     steps: FuturesUnordered<BoxFuture<'a, Done>>,
@@ -144,12 +134,12 @@ impl<'a> Talk<'a> {
         }
         let stride = if is_tense && !self.keys.is_empty() { 1 } else { CALM_STRIDE };
         if !self.announce(own_part) && round.is_multiple_of(stride) {
-            self.ask_source();
+            self.ask_nearest();
         }
         if round % (2 * stride) == 1 {
             let places = client.places();
             self.other += 1;
-            self.ask(places[self.other % places.len()], SLACK_MS);
+            self.ask(places[self.other % places.len()]);
         }
     }
 
@@ -180,23 +170,20 @@ impl<'a> Talk<'a> {
         true
     }
 
-    fn ask_source(&mut self) {
+    fn ask_nearest(&mut self) {
         let shared = &self.shares.client.0;
         let nearest = shared.directory.lock().ranked(shared.ms()).next();
-        self.source.take_if(|(_, since)| since.elapsed() > SOURCE_LASTS);
-        let source = self.source.map(|(validator, _)| validator).or(nearest);
-        self.ask(source.unwrap_or(shared.config.home), 0);
+        self.ask(nearest.unwrap_or(shared.config.home));
     }
 
-    fn ask(&mut self, validator: usize, slack_ms: u64) {
+    fn ask(&mut self, validator: usize) {
         let client = &self.shares.client;
         let now = client.now();
         let own = self.own.filter(|own| now.since(own.time) < Share::LIFETIME_MS);
-        let exchange = self.shares.state.lock().board.ask(own, slack_ms, now);
+        let exchange = self.shares.state.lock().board.ask(own, now);
         let answer =
             async move { timeout(ANSWER_WITHIN, post(client, validator, &exchange)).await };
-        let other = (slack_ms > 0).then_some(validator);
-        let heard = answer.map(move |it| Done::Heard(other, it.ok().flatten().unwrap_or_default()));
+        let heard = answer.map(|it| Done::Heard(it.ok().flatten().unwrap_or_default()));
         self.steps.push(heard.boxed());
     }
 
@@ -210,31 +197,24 @@ impl<'a> Talk<'a> {
             Done::Signed(share) => {
                 self.is_signing = false;
                 self.own = share.or(self.own);
-                self.ask_source();
+                self.ask_nearest();
             }
-            Done::Heard(other, shares) => {
-                let is_telling = self.take(shares) >= TELLING;
-                if let Some(validator) = other.filter(|_| is_telling) {
-                    self.source = Some((validator, Instant::now()));
-                }
-            }
+            Done::Heard(shares) => self.take(shares),
         }
     }
 
-    /// Returns how many were news. One false signature ends it, so that a liar can cause little work.
-    fn take(&mut self, shares: Vec<Share>) -> usize {
-        let mut news = 0;
+    /// One false signature ends it, so that a liar can cause little work.
+    fn take(&mut self, shares: Vec<Share>) {
         let (client, now) = (&self.shares.client, self.shares.client.now());
         self.has_heard |= !shares.is_empty();
         for share in shares {
             let key = usize::try_from(share.party.0).ok().and_then(|party| self.keys.get(party));
             let is_news = self.shares.state.lock().board.is_news(&share, now);
             if let Some(&key) = key.filter(|_| is_news) {
-                let Some(share) = client.0.verifier.verify_share(share, key) else { return 0 };
-                news += usize::from(self.shares.state.lock().board.post(share, now));
+                let Some(share) = client.0.verifier.verify_share(share, key) else { return };
+                self.shares.state.lock().board.post(share, now);
             }
         }
-        news
     }
 }
 

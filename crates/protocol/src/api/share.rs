@@ -94,10 +94,10 @@ impl Board {
         self.0.values().filter(move |share| share.is_live_at(now))
     }
 
-    /// Asks for the shares that are over `slack_ms` later than this board's.
-    pub fn ask(&self, own: Option<Share>, slack_ms: u64, now: Timestamp) -> Exchange {
+    /// Asks for the shares that are later than this board's.
+    pub fn ask(&self, own: Option<Share>, now: Timestamp) -> Exchange {
         let since = Timestamp(now.0.saturating_sub(Share::LIFETIME_MS));
-        let after = |share: &Share| (share.time + slack_ms).since(since) as u16;
+        let after = |share: &Share| share.time.since(since) as u16;
         let known = self.live(now).map(|share| (share.party, after(share))).collect();
         Exchange { own, since, known }
     }
@@ -165,10 +165,7 @@ mod tests {
         for party in 1..4 {
             post(&mut asker, share(party, 98_000, 1)).unwrap();
         }
-        let parties = |slack_ms| {
-            let answer = validator.answer(&asker.ask(None, slack_ms, NOW), NOW);
-            Vec::from_iter(answer.iter().map(|share| share.party.0))
-        };
-        assert_eq!([parties(0), parties(1_000)], [vec![2, 3, 4], vec![3, 4]]);
+        let answer = validator.answer(&asker.ask(None, NOW), NOW);
+        assert!(answer.iter().map(|share| share.party.0).eq([2, 3, 4]));
     }
 }
