@@ -53,7 +53,7 @@ impl OnItsWay<'_> {
             gross_work: self.envelope.work(),
             took_ms: self.began.elapsed().as_millis() as u64,
             age_ms: self.client.now().since(checkpoint.time),
-            chain: (checkpoint.time.0, checkpoint.work),
+            chain_work: checkpoint.work,
         };
         self.client.0.meter.with(|flow, now| flow.certified(arrival, now));
     }

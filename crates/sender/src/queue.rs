@@ -1,15 +1,16 @@
 //! Where entries wait unsigned, in their order and for as long as their caller allows.
 
+mod line;
 #[cfg(test)]
 mod tests;
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
-use tallyrun_client::{Client, Parts, Shares, Signer, policy::Window, work_of};
+use tallyrun_client::{Client, Parts, Shares, Signer};
 use tallyrun_protocol::{Entry, PartyId};
 use tokio::time::Instant;
 
-use crate::ration::{Backlog, Ration, is_rationed};
+use self::line::Line;
 
 /// How often those that wait are looked at.
 pub(crate) const REVIEW: Duration = Duration::from_millis(100);
@@ -41,105 +42,6 @@ pub enum TurnedBack {
         "turned back unsigned: the counterparty, party {0}, is overloaded and does not sign its side"
     )]
     Counterparty(PartyId),
-}
-
-struct Waiting<T> {
-    item: T,
-    work: u64,
-    since: u64,
-    may_turn_back: bool,
-}
-
-impl<T: AsRef<[Entry]>> Waiting<T> {
-    fn is_rationed(&self) -> bool {
-        self.may_turn_back && is_rationed(self.item.as_ref())
-    }
-}
-
-/// It has no clock and no client, so that it can be tested alone.
-struct Line<T> {
-    longest_ms: u64,
-    ration: Option<Ration>,
-    waiting: VecDeque<Waiting<T>>,
-    work: u64,
-    turned_back: Vec<(T, TurnedBack)>,
-    reviewed: u64,
-}
-
-impl<T: AsRef<[Entry]>> Line<T> {
-    fn new(patience: Patience) -> Self {
-        let ms = |time: Duration| u64::try_from(time.as_millis()).unwrap_or(u64::MAX);
-        Self {
-            longest_ms: patience.longest.map_or(u64::MAX, ms),
-            ration: patience.in_overload().map(ms).map(Ration::new),
-            waiting: VecDeque::new(),
-            work: 0,
-            turned_back: Vec::new(),
-            reviewed: 0,
-        }
-    }
-
-    fn add(&mut self, item: T, may_turn_back: bool, now: u64) {
-        if let Some(ration) = &mut self.ration {
-            ration.count(item.as_ref(), may_turn_back && is_rationed(item.as_ref()));
-        }
-        self.join(Waiting { work: work_of(item.as_ref()), item, since: now, may_turn_back });
-    }
-
-    fn join(&mut self, waiting: Waiting<T>) {
-        let ration = self.ration.as_mut().filter(|_| waiting.is_rationed());
-        if let Some(Err(why)) = ration.map(|ration| ration.choose(waiting.item.as_ref())) {
-            return self.turned_back.push((waiting.item, why));
-        }
-        self.work += waiting.work;
-        self.waiting.push_back(waiting);
-    }
-
-    fn pop(&mut self) -> Option<Waiting<T>> {
-        self.waiting.pop_front().inspect(|waiting| self.work -= waiting.work)
-    }
-
-    fn is_rationed(&self) -> bool {
-        self.ration.as_ref().is_some_and(|ration| ration.longest_wait_ms().is_some())
-    }
-
-    fn review(&mut self, window: Option<Window>, now: u64) {
-        let passed_ms = now - std::mem::replace(&mut self.reviewed, now);
-        let Some(ration) = &mut self.ration else { return };
-        let longest_wait_ms = self.waiting.front().map_or(0, |first| now - first.since);
-        let backlog = Backlog { work: self.work, longest_wait_ms };
-        let begins = ration.follow(window, backlog, passed_ms, now);
-        if let Some(longest_ms) = ration.longest_wait_ms() {
-            self.turn_back_after(longest_ms, Waiting::is_rationed, TurnedBack::Overload, now);
-        }
-        self.turn_back_after(self.longest_ms, |it| it.may_turn_back, TurnedBack::Waited, now);
-        if begins {
-            self.work = 0;
-            std::mem::take(&mut self.waiting).into_iter().for_each(|waiting| self.join(waiting));
-        }
-    }
-
-    /// An entry that has not been through a review has not been seen to wait, however short the patience.
-    fn turn_back_after(
-        &mut self,
-        longest_ms: u64,
-        applies: fn(&Waiting<T>) -> bool,
-        why: TurnedBack,
-        now: u64,
-    ) {
-        let longest_ms = longest_ms.max(REVIEW.as_millis() as u64);
-        let overdue = self.waiting.partition_point(|waiting| now - waiting.since > longest_ms);
-        let mut kept = Vec::new();
-        for waiting in self.waiting.drain(..overdue) {
-            if applies(&waiting) {
-                self.work -= waiting.work;
-                self.turned_back.push((waiting.item, why));
-            } else {
-                kept.push(waiting);
-            }
-        }
-        kept.into_iter().rev().for_each(|waiting| self.waiting.push_front(waiting));
-    }
 }
 
 /// Each item is a group of entries that are signed together or not at all.
@@ -182,7 +84,7 @@ impl<T: AsRef<[Entry]>> Queue<T> {
     }
 
     pub(crate) fn room(&self) -> u64 {
-        self.client.window(false).map_or(u64::MAX, |window| window.room())
+        self.line.room(self.client.window(false))
     }
 
     pub(crate) fn first(&self) -> Option<&T> {

@@ -4,8 +4,13 @@
 //! trade would be turned back apart. So the member works out which *part* of its entries the window can take. It signs
 //! a trade if that trade's lot is below its own part and its counterparty's, as the counterparty does. The window
 //! never depends on another's part, so a false one gains nothing.
+//!
+//! The two sides of a trade are signed seconds apart, and whatever moves a part in between parts them. So the part
+//! goes by long means, and by how long results take, which all members see alike. It does not go by what the member
+//! has on its way, which for a small member is mostly chance. The window and the queue take up the rest.
 
-use std::collections::{BTreeMap, VecDeque};
+mod offers;
+mod onset;
 
 use tallyrun_client::{Parts, policy::Window, work_of};
 use tallyrun_protocol::{
@@ -13,19 +18,27 @@ use tallyrun_protocol::{
     api::share::{Share, lot},
 };
 
+use self::{
+    offers::{Kind, Offers},
+    onset::Onset,
+};
 use crate::TurnedBack;
 
-/// An overload lasts if for so long results have come, entries have waited, and the backlog has not shrunk.
-const LASTING_MS: u64 = 3_000;
-const NEAR_PEAK: f64 = 0.95;
-const FRESH_MS: u64 = 250;
-/// It has ended when everything has been signed for so long.
+/// An overload has ended when everything has been signed for so long.
 const LAPSE_MS: u64 = 5_000;
-/// The part must hardly change between the two sides of a trade. So offers are means over the first time, the
-/// backlog is brought to the window within the second, and the part follows within the third.
-const MEMORY_MS: f64 = 2_500.0;
-const CLOSING_MS: f64 = 2_000.0;
+/// The pace is a mean of the results over this time, and the part follows its aim within the second.
+const PACE_MS: f64 = 5_000.0;
 const SMOOTHING_MS: f64 = 600.0;
+/// A member signs more than its pace by so much for a second that results have to spare, and less for one that they are
+/// late. The second figure is for the square of that, so a small error moves little and a large one is soon mended.
+const GAIN: f64 = 0.08;
+const SQUARE_GAIN: f64 = 0.12;
+const MOST_SPARE_S: f64 = 1.5;
+/// With more than this to spare, few results show only that little has been signed, and do not lower the pace.
+const AT_EASE_S: f64 = 0.3;
+const NEARLY_ALL: f64 = 0.9;
+/// The load has fallen when it is down to this part.
+const FALLEN: f64 = 0.7;
 /// Each change is signed, passed on and verified by all, so it is no sooner and no smaller than this.
 const STEP_MS: u64 = 500;
 const LEAST_STEP: f64 = 0.02;
@@ -41,16 +54,15 @@ pub(crate) struct Backlog {
 
 pub(crate) struct Ration {
     patience_ms: u64,
-    /// All that has had no result, at each time since entries began to wait.
-    backlogs: VecDeque<(u64, f64)>,
-    /// Fading sums of the work that was offered for each counterparty, for none, and that is not rationed.
-    paired: BTreeMap<PartyId, f64>,
-    alone: f64,
-    exempt: f64,
-    memory_ms: f64,
-    is_measuring: bool,
+    onset: Onset,
+    /// Nothing while the window is not in force.
+    offers: Option<Offers>,
     /// When the overload has ended, unless something more is turned back.
     lasts_until: Option<u64>,
+    /// The work that the network has lately carried for this member, in a millisecond.
+    pace: f64,
+    /// The most that it has been offered in that time, since its load last fell.
+    most_offered: f64,
     /// From 0 to 1.
     aim: f64,
     /// What is in force, and since when.
@@ -66,13 +78,11 @@ impl Ration {
     pub(crate) fn new(patience_ms: u64) -> Self {
         Self {
             patience_ms,
-            backlogs: VecDeque::new(),
-            paired: BTreeMap::new(),
-            alone: 0.0,
-            exempt: 0.0,
-            memory_ms: 0.0,
-            is_measuring: false,
+            onset: Onset::default(),
+            offers: None,
             lasts_until: None,
+            pace: 0.0,
+            most_offered: 0.0,
             aim: 1.0,
             part: (Share::WHOLE, 0),
             part_alone: 1.0,
@@ -95,13 +105,13 @@ impl Ration {
     pub(crate) fn count(&mut self, entries: &[Entry], is_rationed: bool) {
         let counterparty = first_side(entries).map(|side| side.counterparty);
         self.has_traded |= counterparty.is_some();
-        if self.is_measuring {
-            let sum = match counterparty {
-                _ if !is_rationed => &mut self.exempt,
-                Some(party) => self.paired.entry(party).or_default(),
-                None => &mut self.alone,
-            };
-            *sum += work_of(entries) as f64;
+        let kind = match counterparty {
+            _ if !is_rationed => Kind::Exempt,
+            Some(party) => Kind::Paired(party),
+            None => Kind::Alone,
+        };
+        if let Some(offers) = &mut self.offers {
+            offers.count(kind, work_of(entries) as f64);
         }
     }
 
@@ -135,19 +145,34 @@ impl Ration {
             *self = Self { has_traded: self.has_traded, ..Self::new(self.patience_ms) };
             return false;
         };
-        self.fade(passed_ms as f64);
-        let begins = self.lasts_until.is_none() && self.is_lasting(window, backlog, now);
+        match &mut self.offers {
+            Some(offers) => offers.fade(passed_ms as f64),
+            None => self.offers = Some(Offers::default()),
+        }
+        let offered = self.offers.as_ref().map_or(0.0, Offers::rate);
+        let is_known = self.parts_at(1.0).0 < NEARLY_ALL;
+        let begins = self.lasts_until.is_none()
+            && self.onset.is_lasting((window, backlog), (offered, is_known), self.patience_ms, now);
         if begins {
             // What has piled up is turned back, so it need not be made up for.
+            self.onset = Onset::default();
+            self.pace = window.rate;
+            self.most_offered = offered;
             self.aim = self.part_for(window.rate);
         } else if self.lasts_until.is_some() {
-            let standing = window.rate * self.patience_ms.saturating_sub(RESERVE_MS) as f64;
-            let room = window.size + standing - window.pending - backlog.work as f64;
-            let rate = (window.rate + room / CLOSING_MS).max(window.rate / 2.0);
+            self.follow_load(offered, window);
+            let rate = self.rate_to_sign(window, backlog, passed_ms as f64);
             let step = (passed_ms as f64 / SMOOTHING_MS).min(1.0);
             self.aim *= (self.part_for(rate) / self.aim).powf(step);
         } else {
             return false;
+        }
+        // The window has some slack, so a member that has nearly all carried goes on signing all until entries wait.
+        if self.part() == Share::WHOLE
+            && self.pace > NEARLY_ALL * offered
+            && 2 * backlog.longest_wait_ms <= self.patience_ms
+        {
+            self.aim = 1.0;
         }
         self.step(now);
         if begins || self.part() < Share::WHOLE || self.part_alone < 1.0 && window.is_refused {
@@ -159,37 +184,25 @@ impl Ration {
         begins
     }
 
-    fn fade(&mut self, passed_ms: f64) {
-        if std::mem::replace(&mut self.is_measuring, true) {
-            let kept = (-passed_ms / MEMORY_MS).exp();
-            self.memory_ms = (self.memory_ms + passed_ms) * kept;
-            self.alone *= kept;
-            self.exempt *= kept;
-            self.paired.retain(|_, sum| {
-                *sum *= kept;
-                *sum >= 1.0
-            });
+    /// A member that has yielded much to others would creep back for a minute after they have gone. So when its own load
+    /// falls, it tries its usual part of the chain again.
+    fn follow_load(&mut self, offered: f64, window: Window) {
+        if offered < FALLEN * self.most_offered {
+            self.most_offered = offered;
+            self.pace = self.pace.max(window.usual_rate);
         }
+        self.most_offered = self.most_offered.max(offered);
     }
 
-    /// A burst and an outage leave a backlog too, but that shrinks.
-    fn is_lasting(&mut self, window: Window, backlog: Backlog, now: u64) -> bool {
-        if window.silence_ms > LAPSE_MS || backlog.work == 0 {
-            self.backlogs.clear();
-            return false;
+    /// Brings the pace up to date too.
+    fn rate_to_sign(&mut self, window: Window, backlog: Backlog, passed_ms: f64) -> f64 {
+        let standing_ms = self.patience_ms.saturating_sub(RESERVE_MS) as f64;
+        let spare_ms = window.spare_ms + standing_ms - backlog.longest_wait_ms as f64;
+        let spare_s = (spare_ms / 1e3).clamp(-MOST_SPARE_S, MOST_SPARE_S);
+        if spare_s < AT_EASE_S || window.rate > self.pace {
+            self.pace += (window.rate - self.pace) * (passed_ms / PACE_MS).min(1.0);
         }
-        // Results come in lumps, so backlogs are compared just after one.
-        if window.silence_ms > FRESH_MS {
-            return false;
-        }
-        let all = window.pending + backlog.work as f64;
-        self.backlogs.push_back((now, all));
-        while self.backlogs.get(1).is_some_and(|&(then, _)| then + LASTING_MS <= now) {
-            self.backlogs.pop_front();
-        }
-        let peak = self.backlogs.iter().map(|&(_, all)| all).fold(0.0, f64::max);
-        let has_not_shrunk = self.backlogs[0].0 + LASTING_MS <= now && all >= NEAR_PEAK * peak;
-        has_not_shrunk && backlog.longest_wait_ms > self.patience_ms
+        self.pace * ((GAIN + SQUARE_GAIN * spare_s.abs()) * spare_s).exp()
     }
 
     /// Puts the aim into force.
@@ -209,21 +222,23 @@ impl Ration {
     /// Payments would crowd out trades if they did not share the fate of those. But counterparties never cost the
     /// member more of its payments than of its trades with them.
     fn parts_at(&self, own: f64) -> (f64, f64) {
-        let offered = self.paired.values().sum::<f64>();
+        let Some(Offers { paired, alone, .. }) = &self.offers else { return (own, own) };
+        let offered = paired.values().sum::<f64>();
         let of = |(&party, work): (&PartyId, &f64)| work * own.min(fraction(self.part_of(party)));
-        let signed = self.paired.iter().map(of).sum::<f64>();
-        let paired = if offered > 0.0 { signed / offered } else { own };
-        (paired, own - (own * offered - signed) / offered.max(self.alone).max(1.0))
+        let signed = paired.iter().map(of).sum::<f64>();
+        let of_paired = if offered > 0.0 { signed / offered } else { own };
+        (of_paired, own - (own * offered - signed) / offered.max(*alone).max(1.0))
     }
 
     /// The part at which what has lately been offered comes to this rate.
     fn part_for(&self, rate: f64) -> f64 {
-        let (allowed, offered) = (rate * self.memory_ms, self.paired.values().sum::<f64>());
+        let Some(offers) = &self.offers else { return 1.0 };
+        let (allowed, offered) = (rate * offers.memory_ms, offers.paired.values().sum::<f64>());
         let (mut low, mut high) = (0.0, 1.0);
         for _ in 0..u16::BITS {
             let middle = f64::midpoint(low, high);
             let (paired, alone) = self.parts_at(middle);
-            let fits = paired * offered + alone * self.alone + self.exempt <= allowed;
+            let fits = paired * offered + alone * offers.alone + offers.exempt <= allowed;
             *if fits { &mut low } else { &mut high } = middle;
         }
         high

@@ -12,12 +12,11 @@
 //! force only once trouble has lasted, so a burst that the network can carry meets none. `journal/window.md` has the
 //! figures.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    mem,
-    ops::Range,
-};
+mod chain;
 
+use std::{collections::BTreeMap, mem, ops::Range};
+
+use self::chain::Chain;
 use super::{Attempt, Role};
 
 /// In a congestion a result takes 1.5 s even without a queue. A window that looked back less would shrink to nothing.
@@ -29,24 +28,23 @@ const COMMIT_MS: f64 = 500.0;
 /// Results may be slow for another reason than a queue, as beside dead leaders. So while no validator refuses, the
 /// span is stretched, by up to this. A result that takes longer even than that span is trouble too.
 const MOST_STRETCH_MS: f64 = 2_200.0;
-/// How fast the stretch changes, for each second by which the last refusal is nearer or further than a pause. It must
-/// hardly move in a steady overload, so it grows fast only while the chain has room to spare.
-const SHRINKING: f64 = 0.2;
-const GROWING: f64 = 0.01;
+/// How fast the stretch changes, in ms for each ms. It must hardly move in a steady overload, so it grows fast only
+/// while the chain has room to spare, or is silent. Otherwise it grows only while results fill the span, and no validator
+/// has refused for a while.
+const SHRINKING: f64 = 0.15;
+const GROWING: f64 = 0.05;
 const GROWING_WITH_SPARE: f64 = 0.3;
-/// The chain has that while it carries less than this part of its recent best.
-const BUSY: f64 = 0.85;
 /// So much of the chain may be queued by all members together, and each has at least the second part of that.
 const QUEUE_MS: f64 = 240.0;
 const LEAST_PART: f64 = 0.005;
-/// Members that ignore their windows keep execution's queue full, and the others would yield to them. So a window has
-/// room for this much of the member's usual part, until its block and from there. All together, that sustains no queue.
-const ENTITLED: f64 = 0.92;
-const TO_BLOCK_MS: f64 = 350.0;
+/// A member whose results take longer than the others', by its place or its line, would yield to them without end. So
+/// its span grows by a hundredth of this for each hundredth that it lacks of its usual part, within these bounds.
+const CLAIM_MS: f64 = 2_000.0;
+const LEAST_CLAIM_MS: f64 = -200.0;
+const MOST_CLAIM_MS: f64 = 600.0;
 /// In work. A window is never smaller.
 const LEAST: f64 = 512.0;
-/// A member that chooses its entries by lot keeps to its window on average. To hold them back as well would part a
-/// trade's sides, so that begins only at so many times the window.
+/// See [`Window::room_with_slack`].
 const SLACK: f64 = 1.4;
 /// Trouble brings the window into force when it has lasted for the first time, with no pause as long as the second.
 const TROUBLE_MS: u64 = 1_000;
@@ -55,9 +53,9 @@ const PAUSE_MS: u64 = 2_000;
 const WITNESS_MS: u64 = 20_000;
 /// The window lapses when there has been no trouble for so long, and it has held nothing back.
 const LAPSE_MS: u64 = 5_000;
-/// Rates are means over about the first time, since results come a block at a time. What is usual goes by the second.
+/// Rates are means over about the first time, since results come a block at a time. Delays go by the second.
 const MEMORY_MS: f64 = 2_500.0;
-const USUAL_MS: f64 = 60_000.0;
+const DELAY_MEMORY_MS: f64 = 800.0;
 /// After so long without a result, the rates stand still. An outage says nothing of what can be carried after it.
 const STALL_MS: u64 = 4_000;
 
@@ -69,17 +67,25 @@ pub struct Window {
     pub pending: f64,
     /// Of results, in a millisecond.
     pub rate: f64,
+    /// The same if the member had its usual part of the most that the chain has lately carried.
+    pub usual_rate: f64,
+    /// How much sooner the latest results have come than they must. Below zero, the member should sign less.
+    pub spare_ms: f64,
     /// How long ago the last result came.
     pub silence_ms: u64,
     /// Whether validators still refuse now and then.
     pub is_refused: bool,
-    is_kept: bool,
 }
 
 impl Window {
     pub fn room(&self) -> u64 {
-        let slack = if self.is_kept { SLACK } else { 1.0 };
-        (slack * self.size - self.pending).max(0.0) as u64
+        (self.size - self.pending).max(0.0) as u64
+    }
+
+    /// For a caller with a patience. It keeps to the window on average, by what it turns back. To hold entries back at
+    /// the window as well would part a trade's sides, or turn them back for a delay that would have passed.
+    pub fn room_with_slack(&self) -> u64 {
+        (SLACK * self.size - self.pending).max(0.0) as u64
     }
 }
 
@@ -92,24 +98,25 @@ pub struct Arrival {
     /// How long it has taken, and how much of that since its block's date.
     pub took_ms: u64,
     pub age_ms: u64,
-    /// That date, and the chain's running total of work then.
-    pub chain: (u64, u64),
+    /// The chain's running total of work at that block.
+    pub chain_work: u64,
 }
 
 #[derive(Default)]
 pub struct Flow {
     pending: u64,
-    /// Fading sums over the results: their work, the same times their blocks' age, and their gross work.
+    /// Fading sums over the results: their work, and their gross work.
     results: f64,
-    aged: f64,
     gross: f64,
     /// What such a sum is for one unit of work a millisecond.
     memory_ms: f64,
+    delays: Delays,
     last_result: Option<u64>,
     chain: Chain,
     refusals: Refusals,
     trouble: Option<Range<u64>>,
     in_force_until: u64,
+    /// It has been asked to be kept in the last [`LAPSE_MS`] before this.
     kept_until: u64,
     stretch_ms: f64,
     followed: u64,
@@ -128,13 +135,13 @@ impl Flow {
     }
 
     pub fn certified(&mut self, arrival: Arrival, now: u64) {
-        let Arrival { work, gross_work, took_ms, age_ms, .. } = arrival;
+        let Arrival { work, gross_work, took_ms, age_ms, chain_work } = arrival;
         self.follow(now);
         self.last_result = Some(now);
         self.results += work as f64;
-        self.aged += work as f64 * age_ms.min(took_ms) as f64;
         self.gross += gross_work as f64;
-        self.chain.note(arrival, now >= self.in_force_until);
+        self.delays.add(work as f64, took_ms as f64, age_ms.min(took_ms) as f64);
+        self.chain.note(gross_work, chain_work, now >= self.kept_until, now);
         if took_ms as f64 > SPAN_MS + MOST_STRETCH_MS {
             self.note_trouble(now);
         }
@@ -159,16 +166,14 @@ impl Flow {
         // Nothing is known of the network before the first result.
         let last_result = self.last_result.filter(|_| is_kept || now < self.in_force_until)?;
         let rate = self.results / self.memory_ms.max(COMMIT_MS);
-        let age_ms = self.aged / self.results.max(1.0);
-        let span_ms =
-            (SPAN_MS - (age_ms - COMMIT_MS).max(0.0)).max(SHORTEST_SPAN_MS) + self.stretch_ms;
-        let chain_rate = self.chain.rate() * self.results / self.gross.max(1.0);
+        let span_ms = self.span_ms();
+        let net = self.results / self.gross.max(1.0);
+        let chain_rate = self.chain.rate() * net;
         let part = self.chain.usual_part();
-        let own = rate * span_ms + (chain_rate * QUEUE_MS * part.max(LEAST_PART)).max(LEAST);
-        let size = own.max(ENTITLED * part * chain_rate * (TO_BLOCK_MS + age_ms));
+        let size = rate * span_ms + (chain_rate * QUEUE_MS * part.max(LEAST_PART)).max(LEAST);
         let pending = self.pending as f64;
         if is_kept {
-            self.kept_until = now + TROUBLE_MS;
+            self.kept_until = now + LAPSE_MS;
         }
         if is_kept || pending >= size {
             self.in_force_until = now + LAPSE_MS;
@@ -177,10 +182,17 @@ impl Flow {
             size,
             pending,
             rate,
+            usual_rate: part * self.chain.best_rate() * net,
+            spare_ms: span_ms + QUEUE_MS - self.delays.took_ms.max((now - last_result) as f64),
             silence_ms: now - last_result,
             is_refused: since(self.refusals.last_borne_out, now) < LAPSE_MS,
-            is_kept: now < self.kept_until,
         })
+    }
+
+    fn span_ms(&self) -> f64 {
+        let lag_ms = (self.delays.age_ms - COMMIT_MS).max(0.0);
+        let claim_ms = (CLAIM_MS * self.chain.shortfall()).clamp(LEAST_CLAIM_MS, MOST_CLAIM_MS);
+        (SPAN_MS - lag_ms).max(SHORTEST_SPAN_MS) + self.stretch_ms + claim_ms
     }
 
     fn note_trouble(&mut self, now: u64) {
@@ -203,85 +215,51 @@ impl Flow {
         }
         let passed_ms = (now - then) as f64;
         self.chain.follow(passed_ms);
-        let beyond_pause = (since(self.refusals.last_trouble, now) as f64 - PAUSE_MS as f64) / 1e3;
-        let pace = match (beyond_pause < 0.0, self.chain.has_spare()) {
-            (true, _) => SHRINKING,
-            (false, true) => GROWING_WITH_SPARE,
-            (false, false) => GROWING,
+        let calm_ms = since(self.refusals.last_trouble, now);
+        let pace = if calm_ms < PAUSE_MS {
+            -SHRINKING
+        } else if self.chain.has_spare() || since(self.last_result, now) > STALL_MS {
+            GROWING_WITH_SPARE
+        } else if calm_ms > LAPSE_MS && self.delays.took_ms > self.span_ms() {
+            GROWING
+        } else {
+            0.0
         };
-        self.stretch_ms =
-            (self.stretch_ms + pace * beyond_pause * passed_ms).clamp(0.0, MOST_STRETCH_MS);
+        self.stretch_ms = (self.stretch_ms + pace * passed_ms).clamp(0.0, MOST_STRETCH_MS);
 
         let end = match self.last_result {
             Some(last) if self.pending > 0 => now.min(last + STALL_MS),
             Some(_) => now,
             None => then,
         };
-        let kept = (-(end.saturating_sub(then) as f64) / MEMORY_MS).exp();
+        let faded_ms = end.saturating_sub(then) as f64;
+        let kept = (-faded_ms / MEMORY_MS).exp();
         self.memory_ms = MEMORY_MS + (self.memory_ms - MEMORY_MS) * kept;
-        for sum in [&mut self.results, &mut self.aged, &mut self.gross] {
-            *sum *= kept;
-        }
+        self.results *= kept;
+        self.gross *= kept;
+        self.delays.work *= (-faded_ms / DELAY_MEMORY_MS).exp();
+    }
+}
+
+/// Means over the latest results, as in [`Arrival`], and the fading sum of the work that they are of.
+#[derive(Clone, Copy, Default)]
+struct Delays {
+    took_ms: f64,
+    age_ms: f64,
+    work: f64,
+}
+
+impl Delays {
+    fn add(&mut self, work: f64, took_ms: f64, age_ms: f64) {
+        self.work += work;
+        let weight = work / self.work.max(1.0);
+        self.took_ms += weight * (took_ms - self.took_ms);
+        self.age_ms += weight * (age_ms - self.age_ms);
     }
 }
 
 fn since(then: Option<u64>, now: u64) -> u64 {
     then.map_or(u64::MAX, |then| now.saturating_sub(then))
-}
-
-/// What certified results show of the whole chain, in gross work.
-#[derive(Default)]
-struct Chain {
-    /// The dates and running totals of the latest blocks.
-    blocks: VecDeque<(u64, u64)>,
-    best_rate: f64,
-    /// Fading sums of the member's work and of all, from when the window was not in force.
-    usual_own: f64,
-    usual_all: f64,
-}
-
-impl Chain {
-    fn note(&mut self, Arrival { gross_work, chain: (made, total), .. }: Arrival, is_usual: bool) {
-        let (latest, before) = self.blocks.back().copied().unwrap_or((0, total));
-        if latest < made {
-            self.blocks.push_back((made, total));
-        }
-        while self.blocks.get(1).is_some_and(|&(then, _)| then + LAPSE_MS <= made) {
-            self.blocks.pop_front();
-        }
-        if is_usual {
-            let kept = (-(made.saturating_sub(latest) as f64) / USUAL_MS).exp();
-            self.usual_own = self.usual_own * kept + gross_work as f64;
-            self.usual_all = self.usual_all * kept + total.saturating_sub(before) as f64;
-        }
-    }
-
-    fn follow(&mut self, passed_ms: f64) {
-        self.best_rate *= (-passed_ms / USUAL_MS).exp();
-        // A rate over less time may be that of one large block.
-        if self.span().0 >= LAPSE_MS {
-            self.best_rate = self.best_rate.max(self.rate());
-        }
-    }
-
-    /// Its length, and its work.
-    fn span(&self) -> (u64, u64) {
-        let ends = self.blocks.front().zip(self.blocks.back());
-        ends.map_or((0, 0), |(first, last)| (last.0 - first.0, last.1.saturating_sub(first.1)))
-    }
-
-    fn rate(&self) -> f64 {
-        let (ms, work) = self.span();
-        work as f64 / ms.max(TROUBLE_MS) as f64
-    }
-
-    fn has_spare(&self) -> bool {
-        self.rate() < BUSY * self.best_rate
-    }
-
-    fn usual_part(&self) -> f64 {
-        (self.usual_own / self.usual_all.max(1.0)).min(1.0)
-    }
 }
 
 #[derive(Default)]
@@ -325,11 +303,9 @@ mod tests {
     fn after(refusers: usize, refusing: Range<u64>, end: u64) -> Flow {
         let mut flow = Flow::default();
         for now in (100..=end).step_by(100) {
-            let chain = (now, 1_000 * now);
-            flow.certified(
-                Arrival { work: 1_000, gross_work: 1_000, took_ms: 900, age_ms: 500, chain },
-                now,
-            );
+            let (work, chain_work) = (1_000, 1_000 * now);
+            let arrival = Arrival { work, gross_work: work, took_ms: 900, age_ms: 500, chain_work };
+            flow.certified(arrival, now);
             if refusing.contains(&now) {
                 let validator = (now / 100) as usize % refusers;
                 flow.refused(
@@ -355,17 +331,23 @@ mod tests {
     }
 
     #[test]
-    fn a_member_keeps_its_usual_part_of_the_chain_while_others_cause_a_lag() {
-        let mut flow = after(3, 9_000..10_001, 10_000);
-        for now in (10_100..30_000).step_by(100) {
-            let (work, chain) = (100, (now, 1_000 * now));
-            let arrival = Arrival { work, gross_work: work, took_ms: 2_000, age_ms: 1_650, chain };
-            flow.certified(arrival, now);
-            let validator = (now / 100 % 3) as usize;
-            flow.refused(Attempt { validator, role: Role::Lead, began: now, taken: false }, 2, now);
-        }
-        let size = flow.window(false, 30_000).unwrap().size;
-        assert!((17_000.0..20_000.0).contains(&size), "{size}");
+    fn a_member_that_has_less_than_its_usual_part_of_the_chain_allows_its_results_longer() {
+        let spare_ms = |work| {
+            let mut flow = after(3, 8_000..10_001, 10_000);
+            for now in (10_100..=40_000).step_by(100) {
+                let (took_ms, age_ms, chain_work) = (1_500, 1_100, 1_000 * now);
+                flow.certified(
+                    Arrival { work, gross_work: work, took_ms, age_ms, chain_work },
+                    now,
+                );
+                let validator = (now / 100 % 3) as usize;
+                let attempt = Attempt { validator, role: Role::Lead, began: now, taken: false };
+                flow.refused(attempt, 2, now);
+                flow.window(true, now);
+            }
+            (flow.window(true, 40_000).unwrap().spare_ms / 100.0).round()
+        };
+        assert_eq!([2_000, 1_000, 900, 100].map(spare_ms), [-3.0, -1.0, 1.0, 5.0]);
     }
 
     #[test]

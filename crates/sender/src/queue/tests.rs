@@ -1,15 +1,23 @@
 //! Members that trade with each other through a network of one queue, in simulated time.
 
-use std::{collections::BTreeMap, ops::Range};
-
-use tallyrun_client::policy::{Arrival, Attempt, Flow, Role};
-use tallyrun_protocol::{
-    AccountId, AssetId, Cancellation, Instruction, Side, Timestamp, Transaction, api::share::Share,
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
 };
 
-use super::*;
+use tallyrun_client::{
+    policy::{Arrival, Attempt, Flow, Role},
+    work_of,
+};
+use tallyrun_protocol::{
+    AccountId, AssetId, Cancellation, Digest, Instruction, Side, Timestamp, Transaction,
+    api::share::Share,
+};
 
-const MEMBERS: u64 = 10;
+use super::{line::Waiting, *};
+use crate::ration::Ration;
+
+const MEMBERS: u64 = 40;
 const STEP_MS: u64 = 20;
 /// Instructions in a step.
 const CAPACITY: u64 = 40;
@@ -48,7 +56,7 @@ fn offer(member: u64, counterparty: u64, trade: u64, at: u64) -> Offer {
 
 #[derive(Default)]
 struct Run {
-    /// By trade: when it was offered, and when each side had its result.
+    /// By trade: when its later side was offered, and when each side had its result.
     results: BTreeMap<u64, (u64, Vec<u64>)>,
     turned_back: Vec<u64>,
     most_on_its_way: usize,
@@ -71,25 +79,42 @@ impl Run {
 
 /// `load` is in percent of the capacity, by time, and `delay_ms` is what a result takes without a queue.
 fn run(patience: Patience, delay_ms: u64, end: u64, load: impl Fn(u64) -> u64) -> Run {
+    run_apart(0, patience, delay_ms, end, load)
+}
+
+/// A trade's second side is offered up to `most_apart_ms` after its first.
+fn run_apart(
+    most_apart_ms: u64,
+    patience: Patience,
+    delay_ms: u64,
+    end: u64,
+    load: impl Fn(u64) -> u64,
+) -> Run {
     let mut members = Vec::from_iter((0..MEMBERS).map(|_| (Line::new(patience), Flow::default())));
     let mut network = VecDeque::<(u64, usize, u64, Offer)>::new();
     let (mut run, mut trades, mut free_at, mut total) = (Run::default(), 0.., 0, 0);
+    let mut second_sides = BTreeMap::new();
     let work = work_of(offer(0, 1, 0, 0).as_ref());
     for now in (0..end).step_by(STEP_MS as usize) {
         for trade in trades.by_ref().take((CAPACITY * load(now) / 200) as usize) {
-            let one = trade % MEMBERS;
-            let other = (one + 1 + trade / MEMBERS % (MEMBERS - 1)) % MEMBERS;
+            let [one, other, apart, ..] = Digest::of("draw", &trade).0.map(u64::from);
+            let (one, apart_ms) = (one % MEMBERS, apart * most_apart_ms / 256);
+            let other = (one + 1 + other % (MEMBERS - 1)) % MEMBERS;
             members[one as usize].0.add(offer(one, other, trade, now), true, now);
-            members[other as usize].0.add(offer(other, one, trade, now), true, now);
+            second_sides.insert((now + apart_ms, trade), (other, one));
+        }
+        for ((_, trade), (one, other)) in second_sides.extract_if(..(now + 1, 0), |_, _| true) {
+            members[one as usize].0.add(offer(one, other, trade, now), true, now);
         }
         while let Some((_, member, signed, offer)) = network.pop_front_if(|it| it.0 <= now) {
             total += work;
-            let chain = (now, total);
-            let arrival =
-                Arrival { work, gross_work: work, took_ms: now - signed, age_ms: 0, chain };
+            let took_ms = now - signed;
+            let arrival = Arrival { work, gross_work: work, took_ms, age_ms: 0, chain_work: total };
             members[member].1.certified(arrival, now);
             members[member].1.ended(work, now);
-            run.results.entry(offer.trade).or_insert((offer.at, Vec::new())).1.push(now);
+            let (offered, sides) = run.results.entry(offer.trade).or_default();
+            *offered = offer.at.max(*offered);
+            sides.push(now);
         }
         let part =
             |(line, _): &(Line<Offer>, _)| line.ration.as_ref().map_or(Share::WHOLE, Ration::part);
@@ -101,7 +126,7 @@ fn run(patience: Patience, delay_ms: u64, end: u64, load: impl Fn(u64) -> u64) -
                 line.ration.iter_mut().for_each(|ration| ration.others = parts.clone());
             }
             run.turned_back.extend(line.turned_back.drain(..).map(|_| now));
-            while flow.window(false, now).is_none_or(|window| window.room() > 0)
+            while line.room(flow.window(false, now)) > 0
                 && let Some(Waiting { item, .. }) = line.pop()
             {
                 free_at = free_at.max(now * CAPACITY) + STEP_MS;
@@ -122,8 +147,8 @@ fn run(patience: Patience, delay_ms: u64, end: u64, load: impl Fn(u64) -> u64) -
 #[test]
 fn in_a_lasting_overload_both_sides_of_a_trade_are_signed_or_neither_and_soon() {
     let load = |now| if (10_000..50_000).contains(&now) { 500 } else { 80 };
-    let run = run(HURRIED, 1_000, 70_000, load);
-    assert!(run.settled(25_000..50_000) > 0.9, "{}", run.settled(25_000..50_000));
+    let run = run_apart(2_000, HURRIED, 1_000, 70_000, load);
+    assert!(run.settled(25_000..50_000) > 0.96, "{}", run.settled(25_000..50_000));
     assert!(run.longest_wait_ms(25_000..50_000) < 3_000);
     assert!((10_000..60_000).contains(&run.turned_back[0]));
     assert!(*run.turned_back.last().unwrap() < 60_000);
@@ -141,6 +166,16 @@ fn a_burst_is_waited_out() {
         run(HURRIED, 1_000, 40_000, |now| if (10_000..12_000).contains(&now) { 500 } else { 50 });
     assert!(run.turned_back.is_empty());
     assert!(run.longest_wait_ms(35_000..38_000) < 1_100);
+}
+
+#[test]
+fn a_load_that_can_just_be_carried_has_time_to_work_off_a_delay() {
+    let load = |now| match now {
+        10_000..11_000 => 400,
+        ..25_000 => 95,
+        _ => 80,
+    };
+    assert_eq!(run(HURRIED, 1_000, 40_000, load).turned_back.len(), 0);
 }
 
 #[test]
