@@ -108,6 +108,7 @@ All other decisions follow, by subject. [The bugs](bugs/README.md) have an index
 | [Obligations](obligations.md) | A dated trade is a debt that one transaction settles in sets, and two rounds of attacks gave the rules their shape. |
 | [Cover](cover.md) | The ledger checks one number for each line, at the creditor's own prices, when a trade enters and when a gain leaves. |
 | [Attacking cover](attacking-cover.md) | A member, an accomplice, a poster and a thief found no way round the invariant, and seven faults around it. |
+| [Steady shares](steady-shares.md) | A share follows how long results take, and validators hold a member that signs everything to its usual part. |
 | [Attacking the window](attacking-the-window.md) | Nothing was lost or paid twice, but a lot could block a cancellation, a slow ping hid a sitter, and two tests had become weaker. |
 | [Files and keys](files-and-keys.md) | One reader takes what spreadsheets save, a bulk file is checked into a spool, and one thread for each key calls a token. |
 | [ISO 20022](iso20022.md) | A folder's journal records each decision, both sides hash their way to one trade id, and what is not understood is refused. |

@@ -38,13 +38,13 @@ These are single runs of `execution-overload`, shortened to 85 s, on eight cores
 - **A fixed span starves** when results take longer without any queue: a member's rate then shrinks with every round trip. `results_that_are_slow_without_a_queue_do_not_starve_the_window` shows it.
 - **Execution's window had a second latch.** With a third of the validators dead, a result takes longer than the 6Δ that it looked back. It shrank, refused and so kept itself on, and `crash-overload` fell to 23% of its
   usual rate. It now looks further back the longer execution has kept up, and the same run kept 104%.
-- **Members that heed their windows yield to those that do not,** as delay-based TCP does to loss-based. In `heedless-overload` they kept 26% of their trades, so a window now always has room for 92% of the member's usual part of the chain.
+- **Members that heed their windows yield to those that do not,** as delay-based TCP does to loss-based. In `heedless-overload` they kept 26% of their trades, and 65% once a window always had room for 92% of the member's usual part of the chain. [Validators now guard them.](steady-shares.md)
 - **A wrong guess.** We took 1.5 s without a result for an outage. A member whose window is full gets its results in one lump for each round trip, so on narrow lines it never began to ration, and waited for 30 s.
 - Checking every share took over a third of the lab's time, with a hundred members in one process. Clients that share a verifier now check each share once.
 
-## Where it stands
+## Where that left it
 
-These are `tallyrun-lab run scenarios/NAME.toml` with fresh seeds and the release build, each on 8 of 32 quiet EPYC cores, four at a time. The figures are matched trades a second, and the p99 of what was certified in ms.
+[Steady shares](steady-shares.md) has what came next, and the present figures. These are `tallyrun-lab run scenarios/NAME.toml` with fresh seeds and the release build, each on 8 of 32 quiet EPYC cores, four at a time. The figures are matched trades a second, and the p99 of what was certified in ms.
 No run had a violation, an expiry or an unanswered envelope. A miss is in bold. The peak is about 6,700 in execution. On lines it was 8,500 with release 0.4.1.
 
 | Scenario, seed | Refused at the usual load | Twice | Five times | Afterwards |

@@ -9,8 +9,8 @@
 //!
 //! By Little's law a member that keeps to this waits for little more than the span, whatever is short: its own line,
 //! a validator's, a block, or execution. Members that are held back tend to their usual proportions. The window is in
-//! force only once trouble has lasted, so a burst that the network can carry meets none. `journal/window.md` has the
-//! figures.
+//! force only once trouble has lasted, so a burst that the network can carry meets none. `journal/window.md` and
+//! `journal/steady-shares.md` have the figures.
 
 mod chain;
 

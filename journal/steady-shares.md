@@ -1,0 +1,52 @@
+# Steady shares, and fair room beside members that sign everything
+
+**The problem.** [The window](window.md) had ended the collapse, but five scenarios still missed. A result settled 0.35 to 0.37 trades where it usually settles 0.40. Up to 5% was turned back at the usual load in execution, and a
+quarter on lines. Beside members that ignore their windows, the others kept 65%.
+
+## Where it went
+
+We had each member print its window and share every second, and counted results by kind.
+
+| Loss | Count | Cause |
+|---|---|---|
+| Sides without a partner | In `execution-overload` at twice the load, 6,700 instructions a second stayed pending for 5,500 that settled. Usually the two differ by 3% | A member's share moved by 20 to 30% from one second to the next, and a trade's sides are up to 2 s apart |
+| Cancellations of what was never sent | 140 a second at twice the load and 350 at five times, which is 1 and 2% | A cancellation is never rationed. That stays |
+| The usual load in execution | The heaviest member alone waited, for 1 to 1.6 s | The usual load is 102% of what the slowed validators execute. Any backlog that did not shrink for 3 s counted as a lasting overload |
+| The usual load on lines | In the first 6 s, 60% of what was offered had its result | A cold start. Until it is refused, the heaviest member assumes wider lines than there are, which is the likely reason. That backlog counted as an overload too |
+| Afterwards on lines | The heaviest member's share stayed at a half, though its line carried everything when it ignored the window | It took the cold start for usual, and so thought that its part of the chain was 6 to 14%, where it is 24% |
+| Members that sign everything | If all of theirs gets in, they have 42% of execution where 16% is usual, and the others keep 69% (*reasoned*) | Each lane stopped them at the same level as the others, but they used all seven lanes |
+
+A share followed the member's own pending work, with a time constant of 2 s. A small member has 160 entries on their way, so chance alone moved it by 8%. And the loop had a delay of 2 s, so all members together swung.
+
+## What was decided
+
+A model ran the real `Flow`, `Line` and `Ration` for a hundred uneven members, against blocks, one executor and an outline of admission. A scenario of 130 s took it 4 s, and it settled 0.37 trades a result, as real
+validators did. A small form of it is [the queue's test](../crates/sender/src/queue/tests.rs). The table has its trades for each result in `execution-overload`, and the p99 in ms.
+
+| A share goes by | Twice the load | Five times | |
+|---|---|---|---|
+| The member's pending work | 0.372; 2,360 | 0.371; 2,060 | |
+| How long results take, against the window's size, with an integrator | 0.368; 5,700 | 0.381; 4,200 | The size itself moved. The chain seemed to have room, since its best rate had been that of ordering in the first flood |
+| The same against the span, and the chain's rate by when results come | 0.389; 2,120 | 0.379; 2,460 | It still swung, with a period of about 15 s |
+| A long mean of the member's results in place of the integrator, and a low gain | 0.396; 2,180 | 0.392; 2,060 | 4 to 18% were still turned back 10 s after the overload |
+| **That with a gain that rises with the error, and a mean that does not fall while results are early** | 0.395; 2,100 | 0.393; 1,760 | |
+
+- **Offers** are a mean over 8 s, which starts anew when one over 1 s differs from it by more than chance.
+- **An overload lasts** when the backlog has grown by 1.5 s of offers, or has stood beyond the patience for 20 s. With only that, the heaviest member never began to ration, since its counterparties had already cut its load. Its payments
+  then crowded out its trades, and a result settled 0.32. So a backlog that stands is enough once counterparties sign under nine tenths of the member's trades.
+- **The usual part** is learnt until the member rations, and no longer only until its window is in force. A member that is below it allows its results up to 600 ms longer. That replaces the floor of 92%, which had kept up a lag by itself.
+- **When its load falls,** a member tries its usual part of the chain's best rate at once.
+- **A longer span was no remedy on lines.** With 2.0 and 2.2 s more settled, but the p99 at five times the load was 22 and 11 s.
+- **Shares come from the nearest validator and from each other in turn,** without slack. The second used to be asked only for what was a second overdue, and could take the nearest's place. A liar could get that place, and then keep two parties' shares stale.
+
+## Members that sign everything
+
+Validators now count what each payer has had of all lanes, and [hold it to 1.3 times its usual part](../crates/admission/README.md#parties-that-ignore-their-windows) while execution lags. These are single runs of `heedless-overload`.
+
+| A party with an excess is refused while a block has waited | Its quota, in usual parts | The others keep |
+|---|---|---|
+| 500 ms, on a busy machine | 1.4 | 63% |
+| 62 ms | 1.4 | 86% |
+| at all | 1.2 | 94% |
+
+Heeding members settle at a lag of about 500 ms, so each dip below that let in a flood. A mean of each party's recent use, in place of an excess that is paid off, would let it overshoot in all lanes at once (*reasoned*).
