@@ -35,7 +35,8 @@ validators did. A small form of it is [the queue's test](../crates/sender/src/qu
 - **An overload lasts** when the backlog has grown by 1.5 s of offers, or has stood beyond the patience for 20 s. With only that, the heaviest member never began to ration, since its counterparties had already cut its load. Its payments
   then crowded out its trades, and a result settled 0.32. So a backlog that stands is enough once counterparties sign under nine tenths of the member's trades.
 - **The usual part** is learnt until the member rations, and no longer only until its window is in force. A member that is below it allows its results up to 600 ms longer. That replaces the floor of 92%, which had kept up a lag by itself.
-- **When its load falls,** a member tries its usual part of the chain's best rate at once.
+- **When its load falls,** a member tries its usual part of the chain's best rate at once. If only the others' load falls, it doubles its pace every 2 s, once results have been early for 6 s without a refusal. Without that a
+  newcomer was turned back for 45 s after the overload. With 3 s and 1 s it mistook the model's lulls for the end, and the p99 rose to 3.6 s. It now takes 17 s, and 40 s for a member that offers in large lumps.
 - **A longer span was no remedy on lines.** With 2.0 and 2.2 s more settled, but the p99 at five times the load was 22 and 11 s.
 - **Shares come from the nearest validator and from each other in turn,** without slack. The second used to be asked only for what was a second overdue, and could take the nearest's place. A liar could get that place, and then keep two parties' shares stale.
 

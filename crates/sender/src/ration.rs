@@ -37,6 +37,9 @@ const MOST_SPARE_S: f64 = 1.5;
 /// With more than this to spare, few results show only that little has been signed, and do not lower the pace.
 const AT_EASE_S: f64 = 0.3;
 const NEARLY_ALL: f64 = 0.9;
+/// After so long of that and without a refusal, the overload may be over. The pace then doubles in the second time.
+const CALM_MS: f64 = 6_000.0;
+const DOUBLING_MS: f64 = 2_000.0;
 /// The load has fallen when it is down to this part.
 const FALLEN: f64 = 0.7;
 /// Each change is signed, passed on and verified by all, so it is no sooner and no smaller than this.
@@ -63,6 +66,8 @@ pub(crate) struct Ration {
     pace: f64,
     /// The most that it has been offered in that time, since its load last fell.
     most_offered: f64,
+    /// For how long results have been early, and no validator has refused.
+    calm_ms: f64,
     /// From 0 to 1.
     aim: f64,
     /// What is in force, and since when.
@@ -83,6 +88,7 @@ impl Ration {
             lasts_until: None,
             pace: 0.0,
             most_offered: 0.0,
+            calm_ms: 0.0,
             aim: 1.0,
             part: (Share::WHOLE, 0),
             part_alone: 1.0,
@@ -161,7 +167,7 @@ impl Ration {
             self.aim = self.part_for(window.rate);
         } else if self.lasts_until.is_some() {
             self.follow_load(offered, window);
-            let rate = self.rate_to_sign(window, backlog, passed_ms as f64);
+            let rate = self.rate_to_sign((window, backlog), offered, passed_ms as f64);
             let step = (passed_ms as f64 / SMOOTHING_MS).min(1.0);
             self.aim *= (self.part_for(rate) / self.aim).powf(step);
         } else {
@@ -195,12 +201,22 @@ impl Ration {
     }
 
     /// Brings the pace up to date too.
-    fn rate_to_sign(&mut self, window: Window, backlog: Backlog, passed_ms: f64) -> f64 {
+    fn rate_to_sign(
+        &mut self,
+        (window, backlog): (Window, Backlog),
+        offered: f64,
+        passed_ms: f64,
+    ) -> f64 {
         let standing_ms = self.patience_ms.saturating_sub(RESERVE_MS) as f64;
         let spare_ms = window.spare_ms + standing_ms - backlog.longest_wait_ms as f64;
         let spare_s = (spare_ms / 1e3).clamp(-MOST_SPARE_S, MOST_SPARE_S);
         if spare_s < AT_EASE_S || window.rate > self.pace {
             self.pace += (window.rate - self.pace) * (passed_ms / PACE_MS).min(1.0);
+        }
+        let is_calm = spare_s >= AT_EASE_S && !window.is_refused;
+        self.calm_ms = if is_calm { self.calm_ms + passed_ms } else { 0.0 };
+        if self.calm_ms > CALM_MS && self.pace < offered {
+            self.pace *= (passed_ms / DOUBLING_MS).exp2();
         }
         self.pace * ((GAIN + SQUARE_GAIN * spare_s.abs()) * spare_s).exp()
     }

@@ -105,6 +105,8 @@ pub struct Arrival {
 #[derive(Default)]
 pub struct Flow {
     pending: u64,
+    /// When that last rose from nothing.
+    waits_since: u64,
     /// Fading sums over the results: their work, and their gross work.
     results: f64,
     gross: f64,
@@ -125,6 +127,9 @@ pub struct Flow {
 impl Flow {
     pub fn sent(&mut self, work: u64, now: u64) {
         self.follow(now);
+        if self.pending == 0 {
+            self.waits_since = now;
+        }
         self.pending += work;
     }
 
@@ -178,12 +183,14 @@ impl Flow {
         if is_kept || pending >= size {
             self.in_force_until = now + LAPSE_MS;
         }
+        // A pause of its own is no sign that results are late.
+        let owed_ms = if self.pending > 0 { now - last_result.max(self.waits_since) } else { 0 };
         Some(Window {
             size,
             pending,
             rate,
             usual_rate: part * self.chain.best_rate() * net,
-            spare_ms: span_ms + QUEUE_MS - self.delays.took_ms.max((now - last_result) as f64),
+            spare_ms: span_ms + QUEUE_MS - self.delays.took_ms.max(owed_ms as f64),
             silence_ms: now - last_result,
             is_refused: since(self.refusals.last_borne_out, now) < LAPSE_MS,
         })

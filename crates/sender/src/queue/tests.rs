@@ -79,18 +79,19 @@ impl Run {
 
 /// `load` is in percent of the capacity, by time, and `delay_ms` is what a result takes without a queue.
 fn run(patience: Patience, delay_ms: u64, end: u64, load: impl Fn(u64) -> u64) -> Run {
-    run_apart(0, patience, delay_ms, end, load)
+    run_with((0, |_| 0), patience, delay_ms, end, load)
 }
 
-/// A trade's second side is offered up to `most_apart_ms` after its first.
-fn run_apart(
-    most_apart_ms: u64,
+/// A trade's second side is offered up to `most_apart_ms` after its first. One more member has as many trades as
+/// `newcomer` says, by time.
+fn run_with(
+    (most_apart_ms, newcomer): (u64, fn(u64) -> u64),
     patience: Patience,
     delay_ms: u64,
     end: u64,
     load: impl Fn(u64) -> u64,
 ) -> Run {
-    let mut members = Vec::from_iter((0..MEMBERS).map(|_| (Line::new(patience), Flow::default())));
+    let mut members = Vec::from_iter((0..=MEMBERS).map(|_| (Line::new(patience), Flow::default())));
     let mut network = VecDeque::<(u64, usize, u64, Offer)>::new();
     let (mut run, mut trades, mut free_at, mut total) = (Run::default(), 0.., 0, 0);
     let mut second_sides = BTreeMap::new();
@@ -102,6 +103,10 @@ fn run_apart(
             let other = (one + 1 + other % (MEMBERS - 1)) % MEMBERS;
             members[one as usize].0.add(offer(one, other, trade, now), true, now);
             second_sides.insert((now + apart_ms, trade), (other, one));
+        }
+        for trade in trades.by_ref().take(newcomer(now) as usize) {
+            members[MEMBERS as usize].0.add(offer(MEMBERS, trade % MEMBERS, trade, now), true, now);
+            second_sides.insert((now, trade), (trade % MEMBERS, MEMBERS));
         }
         for ((_, trade), (one, other)) in second_sides.extract_if(..(now + 1, 0), |_, _| true) {
             members[one as usize].0.add(offer(one, other, trade, now), true, now);
@@ -147,11 +152,27 @@ fn run_apart(
 #[test]
 fn in_a_lasting_overload_both_sides_of_a_trade_are_signed_or_neither_and_soon() {
     let load = |now| if (10_000..50_000).contains(&now) { 500 } else { 80 };
-    let run = run_apart(2_000, HURRIED, 1_000, 70_000, load);
-    assert!(run.settled(25_000..50_000) > 0.96, "{}", run.settled(25_000..50_000));
-    assert!(run.longest_wait_ms(25_000..50_000) < 3_000);
-    assert!((10_000..60_000).contains(&run.turned_back[0]));
-    assert!(*run.turned_back.last().unwrap() < 60_000);
+    for most_apart_ms in [0, 2_000] {
+        let run = run_with((most_apart_ms, |_| 0), HURRIED, 1_000, 70_000, load);
+        assert!(run.settled(25_000..50_000) > 0.96, "{}", run.settled(25_000..50_000));
+        assert!(run.longest_wait_ms(25_000..50_000) < 3_000);
+        assert!((10_000..60_000).contains(&run.turned_back[0]));
+        assert!(*run.turned_back.last().unwrap() < 60_000);
+    }
+}
+
+#[test]
+fn a_member_whose_own_load_stays_up_signs_all_again_once_the_others_have_gone() {
+    let steady = |now| if now < 10_000 { u64::from(now % 1_000 == 0) } else { 5 };
+    let in_lumps = |now| match now {
+        ..10_000 => u64::from(now % 1_000 == 0),
+        10_000..30_000 => 5,
+        _ => 999 * u64::from(now % 4_000 == 0),
+    };
+    let load = |now| if (10_000..50_000).contains(&now) { 500 } else { 50 };
+    let last = |newcomer| run_with((0, newcomer), HURRIED, 1_000, 120_000, load).turned_back.pop();
+    let ends = [steady, in_lumps].map(|newcomer| last(newcomer).unwrap());
+    assert!(ends[0] < 70_000 && ends[1] < 100_000, "{ends:?}");
 }
 
 #[test]
