@@ -8,6 +8,6 @@ State: open
 
 **Cause.** Waiting envelopes expire, and a side settles nothing without the other. [The measurements and attempts](../matched-overload.md#on-32-quiet-cores).
 
-**What has changed.** [The window](../window.md#where-it-stands) has ended the collapse, and nothing expires. But `execution-overload`, `lines-overload`, `crash-overload`, `plain-overload` and `heedless-overload` still miss some of their limits.
+**What has changed.** [The window](../window.md) has ended the collapse, and nothing expires. With [steady shares](../steady-shares.md), about 95% of the peak settles. But `lines-overload` still turns work back at its usual load.
 
 **Test.** None in CI: it is a ratio of speeds on 32 quiet cores.
