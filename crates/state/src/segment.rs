@@ -265,13 +265,17 @@ pub(crate) fn prefetch_balances<'a>(balances: impl Iterator<Item = (&'a Segment,
     for (segment, offset, asset) in balances {
         prefetch(segment.record(offset));
         if asset != CASH {
-            segment.portfolios.prefetch_position(offset);
             securities.push((segment, offset, asset));
         }
     }
+    // Most accounts have no portfolio, and a position is one more line from memory.
+    securities.retain(|&(segment, offset, _)| segment.record(offset)[COUNT_AT] == MANY);
+    securities
+        .iter()
+        .for_each(|&(segment, offset, _)| segment.portfolios.prefetch_position(offset));
     let walks = securities
         .into_iter()
-        .filter_map(|(segment, offset, asset)| Some((segment.portfolio(offset)?, asset)))
+        .map(|(segment, offset, asset)| (segment.portfolios.of(offset), asset))
         .inspect(|&(portfolio, _)| prefetch_unaligned(portfolio));
     Portfolio::prefetch(walks.collect());
 }
