@@ -27,11 +27,18 @@ pub(super) fn encode(blocks: &[&[Written]]) -> Vec<(u128, Vec<u8>)> {
 }
 
 fn encode_one(written: &[Written]) -> Vec<u8> {
-    let mut done = HashSet::with_capacity(written.len());
+    // Half of what is written is cash, which needs no hashing.
+    let (mut cash_done, mut done) =
+        ([false; segment::ACCOUNTS], HashSet::with_capacity(written.len() / 2));
     let mut patch = Vec::with_capacity(8 * written.len());
     for &(balance, amount) in written.iter().rev() {
-        if done.insert(balance) {
-            patch.extend(Place::of(balance.account()).offset.to_le_bytes());
+        let offset = Place::of(balance.account()).offset;
+        let is_last = match balance.asset() {
+            segment::CASH => !std::mem::replace(&mut cash_done[usize::from(offset)], true),
+            _ => done.insert(balance),
+        };
+        if is_last {
+            patch.extend(offset.to_le_bytes());
             // So a standing, and what is held, take no more bytes than a plain asset.
             put(&mut patch, balance.asset().rotate_left(1).wrapping_add(1).into());
             put(&mut patch, amount);
