@@ -153,6 +153,7 @@ All other decisions follow, by subject. [The bugs](bugs/README.md) have an index
 | [One key in two places](twin-guard.md) | A starting validator stops only for a fresh signature by its own key. |
 | [Privacy](privacy.md) | No amounts are hidden. Omnibus accounts hide customers, and issuers and venues see only their own results. |
 | [Reading in Python](python-reading.md) | Python's types describe the bytes, and Rust reads them. |
+| [Examining the manual](manual.md) | New readers answered 40 questions from the shorter manual, and what they missed was put right. |
 | [A broker's day](broker-day.md) | A day by the manual alone, and what is still missing. |
 
 ## Testing and measuring
