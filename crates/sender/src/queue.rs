@@ -83,8 +83,8 @@ impl<T: AsRef<[Entry]>> Queue<T> {
         }
     }
 
-    pub(crate) fn room(&self) -> u64 {
-        self.line.room(self.client.window(false))
+    pub(crate) fn room(&mut self) -> u64 {
+        self.line.room(self.client.window(false), self.started.elapsed().as_millis() as u64)
     }
 
     pub(crate) fn first(&self) -> Option<&T> {

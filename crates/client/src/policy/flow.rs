@@ -75,17 +75,26 @@ pub struct Window {
     pub silence_ms: u64,
     /// Whether validators still refuse now and then.
     pub is_refused: bool,
+    took_ms: f64,
+    is_kept: bool,
 }
 
 impl Window {
+    /// It has the slack while it is kept.
     pub fn room(&self) -> u64 {
-        (self.size - self.pending).max(0.0) as u64
+        let slack = if self.is_kept { SLACK } else { 1.0 };
+        (slack * self.size - self.pending).max(0.0) as u64
     }
 
     /// For a caller with a patience. It keeps to the window on average, by what it turns back. To hold entries back at
     /// the window as well would part a trade's sides, or turn them back for a delay that would have passed.
     pub fn room_with_slack(&self) -> u64 {
         (SLACK * self.size - self.pending).max(0.0) as u64
+    }
+
+    /// The work in a millisecond that fills it, with its slack, in the time that a result takes.
+    pub fn filling_rate(&self) -> f64 {
+        SLACK * self.size / self.took_ms.clamp(COMMIT_MS, SPAN_MS)
     }
 }
 
@@ -192,6 +201,8 @@ impl Flow {
             usual_rate: part * self.chain.best_rate() * net,
             spare_ms: span_ms + QUEUE_MS - self.delays.took_ms.max(owed_ms as f64),
             silence_ms: now - last_result,
+            took_ms: self.delays.took_ms,
+            is_kept: now < self.kept_until,
             is_refused: since(self.refusals.last_borne_out, now) < LAPSE_MS,
         })
     }

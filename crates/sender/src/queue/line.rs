@@ -8,6 +8,10 @@ use tallyrun_protocol::Entry;
 use super::{Patience, REVIEW, TurnedBack};
 use crate::ration::{Backlog, Ration, is_rationed};
 
+/// What may be let out at once: the work of so long a time, or of the time since the last look, and so much more.
+const BURST_MS: f64 = 40.0;
+const LEAST_BURST: f64 = 1_024.0;
+
 pub(super) struct Waiting<T> {
     pub item: T,
     pub work: u64,
@@ -28,6 +32,9 @@ pub(super) struct Line<T> {
     pub work: u64,
     pub turned_back: Vec<(T, TurnedBack)>,
     pub reviewed: u64,
+    /// The work that may be let out now, and when that was worked out.
+    allowance: f64,
+    looked: u64,
 }
 
 impl<T: AsRef<[Entry]>> Line<T> {
@@ -40,6 +47,8 @@ impl<T: AsRef<[Entry]>> Line<T> {
             work: 0,
             turned_back: Vec::new(),
             reviewed: 0,
+            allowance: 0.0,
+            looked: 0,
         }
     }
 
@@ -59,16 +68,23 @@ impl<T: AsRef<[Entry]>> Line<T> {
         self.waiting.push_back(waiting);
     }
 
-    pub(super) fn room(&self, window: Option<Window>) -> u64 {
-        match window {
-            None => u64::MAX,
-            Some(window) if self.ration.is_some() => window.room_with_slack(),
-            Some(window) => window.room(),
-        }
+    /// Results come a block at a time, and so does room in the window. If all that were signed at once, it would go to
+    /// one lead in one large envelope, which holds a narrow line for seconds. So it is let out evenly.
+    pub(super) fn room(&mut self, window: Option<Window>, now: u64) -> u64 {
+        let passed_ms = (now - std::mem::replace(&mut self.looked, now)) as f64;
+        let Some(window) = window else { return u64::MAX };
+        let rate = window.filling_rate();
+        let most = rate * passed_ms.max(BURST_MS) + LEAST_BURST;
+        self.allowance = (self.allowance.max(-most) + rate * passed_ms).min(most);
+        let room = if self.ration.is_some() { window.room_with_slack() } else { window.room() };
+        room.min(self.allowance as u64)
     }
 
     pub(super) fn pop(&mut self) -> Option<Waiting<T>> {
-        self.waiting.pop_front().inspect(|waiting| self.work -= waiting.work)
+        let waiting = self.waiting.pop_front()?;
+        self.work -= waiting.work;
+        self.allowance -= waiting.work as f64;
+        Some(waiting)
     }
 
     pub(super) fn is_rationed(&self) -> bool {

@@ -131,7 +131,7 @@ fn run_with(
                 line.ration.iter_mut().for_each(|ration| ration.others = parts.clone());
             }
             run.turned_back.extend(line.turned_back.drain(..).map(|_| now));
-            while line.room(flow.window(false, now)) > 0
+            while line.room(flow.window(false, now), now) > 0
                 && let Some(Waiting { item, .. }) = line.pop()
             {
                 free_at = free_at.max(now * CAPACITY) + STEP_MS;
@@ -206,6 +206,27 @@ fn without_a_patience_all_waits_unsigned_and_nothing_is_turned_back() {
     assert!(run.turned_back.is_empty());
     assert_eq!(run.results.values().filter(|(_, sides)| sides.len() == 2).count() as u64, offered);
     assert!((run.most_on_its_way as u64) < 5_000 / STEP_MS * CAPACITY, "{}", run.most_on_its_way);
+}
+
+#[test]
+fn room_that_comes_all_at_once_is_used_evenly() {
+    let (mut line, mut flow) = (Line::<Offer>::new(HURRIED), Flow::default());
+    for now in (100..=10_000).step_by(100) {
+        let (work, chain_work) = (100_000, 1_000 * now);
+        flow.certified(
+            Arrival { work, gross_work: work, took_ms: 1_500, age_ms: 0, chain_work },
+            now,
+        );
+    }
+    let window = flow.window(true, 10_000).unwrap();
+    line.room(None, 10_000);
+    (0..10_000).for_each(|trade| line.add(offer(0, 1, trade, 10_000), true, 10_000));
+    assert!(window.room() > 2_000_000);
+    for now in (10_020..10_200).step_by(20) {
+        let before = line.work;
+        while line.room(Some(window), now) > 0 && line.pop().is_some() {}
+        assert!((20_000..60_000).contains(&(before - line.work)), "{}", before - line.work);
+    }
 }
 
 #[test]
