@@ -13,7 +13,7 @@ We had each member print its window and share every second, and counted results 
 | Cancellations of what was never sent | 140 a second at twice the load and 350 at five times, which is 1 and 2% | A cancellation is never rationed. That stays |
 | The usual load in execution | The heaviest member alone waited, for 1 to 1.6 s | The usual load is 102% of what the slowed validators execute. Any backlog that did not shrink for 3 s counted as a lasting overload |
 | The usual load on lines | In the first 6 s, 60% of what was offered had its result | A cold start. Until it is refused, the heaviest member assumes wider lines than there are, which is the likely reason. That backlog counted as an overload too |
-| Afterwards on lines | The heaviest member's share stayed at a half, though its line carried everything when it ignored the window | It took the cold start for usual, and so thought that its part of the chain was 6 to 14%, where it is 24% |
+| Afterwards on lines | The heaviest member's share stayed at a half, though its line carried everything when it ignored the window | It takes the cold start for usual, and so thinks that its part of the chain is 6 to 16%, where it is about 21%. And whenever entries waited, its results took 2.5 to 4 s in place of 1.5 |
 | Members that sign everything | If all of theirs gets in, they have 42% of execution where 16% is usual, and the others keep 69% (*reasoned*) | Each lane stopped them at the same level as the others, but they used all seven lanes |
 
 A share followed the member's own pending work, with a time constant of 2 s. A small member has 160 entries on their way, so chance alone moved it by 8%. And the loop had a delay of 2 s, so all members together swung.
@@ -37,8 +37,24 @@ validators did. A small form of it is [the queue's test](../crates/sender/src/qu
 - **The usual part** is learnt until the member rations, and no longer only until its window is in force. A member that is below it allows its results up to 600 ms longer. That replaces the floor of 92%, which had kept up a lag by itself.
 - **When its load falls,** a member tries its usual part of the chain's best rate at once. If only the others' load falls, it doubles its pace every 2 s, once results have been early for 6 s without a refusal. Without that a
   newcomer was turned back for 45 s after the overload. With 3 s and 1 s it mistook the model's lulls for the end, and the p99 rose to 3.6 s. It now takes 17 s, and 40 s for a member that offers in large lumps.
+- **A backlog is let out evenly.** Room comes a block at a time, and all of it went into one envelope. One of 200 KB holds a lead's line of 15 Mbit/s for 1.6 s (*reasoned*).
+- **Spreading from a client's first second** did not shorten the cold start on lines, and nor did a stretch of 600 ms while the chain has room.
 - **A longer span was no remedy on lines.** With 2.0 and 2.2 s more settled, but the p99 at five times the load was 22 and 11 s.
 - **Shares come from the nearest validator and from each other in turn,** without slack. The second used to be asked only for what was a second overdue, and could take the nearest's place. A liar could get that place, and then keep two parties' shares stale.
+
+## Where it stands
+
+These are `tallyrun-lab run scenarios/NAME.toml` with fresh seeds, a release build with the trace, and 8 of 32 quiet EPYC cores each, four at a time. They are from before backlogs were let out evenly. The figures are matched trades a second, and the p99 of
+what was certified in ms. No run had a violation, and a miss is in bold.
+
+| Scenario, seed | Refused at the usual load | Twice | Five times | Afterwards |
+|---|---|---|---|---|
+| `execution-overload`, 1682575286 | **4.6%** | 6,469; 2,336 | 6,343; 2,032 | 6,817 |
+| 1880828637 | none | 6,405; 2,528 | 6,412; 2,024 | 6,774 |
+| `lines-overload`, 119752143 | **16%** | 8,757; 3,936 | 9,173; 4,128 | **5,695** |
+
+`crash-overload` kept 101% before the crash and 104% after it, and `heedless-overload` 89%. `plain-overload` kept 94 and 96%, with a p99 of **3,936** and **4,224**. There members sign 12 s of work in the 3 s before their windows
+come into force, and the heaviest is then refused for seconds whenever the lag peaks.
 
 ## Members that sign everything
 
@@ -48,6 +64,7 @@ Validators now count what each payer has had of all lanes, and [hold it to 1.3 t
 |---|---|---|
 | 500 ms, on a busy machine | 1.4 | 63% |
 | 62 ms | 1.4 | 86% |
+| 31 ms, as it is now | 1.3 | 89% |
 | at all | 1.2 | 94% |
 
 Heeding members settle at a lag of about 500 ms, so each dip below that let in a flood. A mean of each party's recent use, in place of an excess that is paid off, would let it overshoot in all lanes at once (*reasoned*).

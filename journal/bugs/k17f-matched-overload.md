@@ -8,6 +8,6 @@ State: open
 
 **Cause.** Waiting envelopes expire, and a side settles nothing without the other. [The measurements and attempts](../matched-overload.md#on-32-quiet-cores).
 
-**What has changed.** [The window](../window.md) has ended the collapse, and nothing expires. With [steady shares](../steady-shares.md), about 95% of the peak settles. But `lines-overload` still turns work back at its usual load.
+**What has changed.** [The window](../window.md) has ended the collapse, and nothing expires. With [steady shares](../steady-shares.md), about 95% of the peak settles. But `lines-overload` still turns work back at its usual load, as `execution-overload` does in some runs, and `plain-overload` has a p99 of 4 s.
 
 **Test.** None in CI: it is a ratio of speeds on 32 quiet cores.
