@@ -119,7 +119,7 @@ All are virtual EPYC machines in five sites, with the `continents` delays, packe
 **The hosts are.** They withhold processor time, and differently for each set of machines. In the second set a sixth of the machines lost 19% or more of all their cores' time, and that of the heaviest member got a fifth of what it asked for.
 From the third set on we started 12 to 20% more machines, ran eight seconds of short bursts on each, and left out those of each site that were held back most. That was decided before any validator ran.
 
-### National, first run
+### National
 
 Just after b1613ae4, with the seed 1799580620, **the load was carried for the first time.** Nothing was refused or expired, a usual second had a p99 of 1,400 ms, and a validator took 1.9 cores and 65 Mbit/s. But the worst member took **2,960 ms.**
 Only 84 machines had finished their check when we stopped, and the heaviest member's was not among them. The report now lists the slowest members' waits by second, and that showed three causes.
@@ -135,6 +135,12 @@ The first rule for late notices blamed the validator that had just come to the r
 
 The second run, at 3f8b237c with the staggered tables (seed 1799582250), had all three remedies, so their gains are not known apart. It was on the worst set of machines, where 21 validators fell over 2 s behind.
 The first second went from 4,064 to 2,400 ms, the pauses were gone, and the heaviest member's memory stayed flat. Two members were over 2 s, the worst with **2,416 ms.** We stopped it before its check, and without the heaviest member's record, which was still cancelling its last instructions one envelope at a time.
+
+The third run, at 84d6c8ce (seed 1799585622), had the heaviest member's record. Its notices kept up, and its machine sent 130 Mbit/s. All was certified, but the worst member took **2,400 ms,** and the heaviest 2,320.
+The median was 1,096, and most seconds had a p99 of 1,400 to 1,700. We stopped it before its check, with the records of 96 machines. The hosts withheld 1.0 core for each 2.9 that a machine used, although we had left out the worst sixth.
+
+A p99 over 150 s allows one and a half slow seconds, and the worst member had 3.8. They were the first three, five after one view had failed, and two spells that we have not traced, from 69 and from 132 s.
+In those the median did not move. A member that spreads over all lanes meets the slowest machine all the time, so we suspect a few starved lanes. Every validator was also saving a snapshot of its 250 million accounts, for the first 85 to 105 s.
 
 ### A million a second
 
