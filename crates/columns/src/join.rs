@@ -3,7 +3,6 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use tallyrun_protocol::codec;
 
 use crate::{
     DIGITS, LONGEST_RUN, MOST_BYTES, MOST_NUMBERS,
@@ -89,7 +88,13 @@ impl Mover for Join<'_> {
     #[inline(always)]
     fn number(&mut self, column: Column) -> Option<u64> {
         let number = self.take(column)?;
-        self.bytes = codec::encode_into(std::mem::take(&mut self.bytes), &number);
+        // A column's numbers are mostly of one length, so these branches cost less than doing without them.
+        let mut rest = number;
+        while rest >= 0x80 {
+            self.bytes.push(rest as u8 | 0x80);
+            rest >>= 7;
+        }
+        self.bytes.push(rest as u8);
         Some(number)
     }
 
