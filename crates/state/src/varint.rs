@@ -1,5 +1,14 @@
 //! An integer in its canonical bytes, for the loops in which going through `serde` is most of the work.
 
+#[inline]
+pub(crate) fn put(out: &mut Vec<u8>, mut number: u64) {
+    while number >= 0x80 {
+        out.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    out.push(number as u8);
+}
+
 /// Writes at `at` and moves that on. There must be room for ten bytes, of which it may spoil the rest.
 #[inline(always)]
 pub(crate) fn put_at(out: &mut [u8], at: &mut usize, mut number: u64) {
@@ -58,7 +67,9 @@ mod tests {
     #[test]
     fn it_writes_and_accepts_what_the_codec_does() {
         for number in (0..64).flat_map(|bit| [(1 << bit) - 1, 1 << bit]).chain([u64::MAX]) {
-            let mut bytes = codec::encode(&number);
+            let mut bytes = Vec::new();
+            put(&mut bytes, number);
+            assert_eq!(bytes, codec::encode(&number));
             let (mut room, mut end) = ([0xff; 11], 1);
             put_at(&mut room, &mut end, number);
             assert_eq!(room[1..end], bytes);

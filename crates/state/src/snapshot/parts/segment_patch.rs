@@ -7,7 +7,7 @@ use foldhash::{HashSet, HashSetExt};
 
 use crate::segment::{self, Segment};
 use crate::shard::{Place, STANDING, Written};
-use crate::varint::{put_at, take};
+use crate::varint::{put, take};
 
 /// From what each block wrote in one shard. Each patch comes with the number of its segment.
 pub(super) fn encode(blocks: &[&[Written]]) -> Vec<(u128, Vec<u8>)> {
@@ -30,8 +30,7 @@ fn encode_one(written: &[Written]) -> Vec<u8> {
     // Half of what is written is cash, which needs no hashing.
     let (mut cash_done, mut done) =
         ([false; segment::ACCOUNTS], HashSet::with_capacity(written.len() / 2));
-    // An offset takes two bytes, and each number ten at most.
-    let (mut patch, mut end) = (vec![0; 22 * written.len()], 0);
+    let mut patch = Vec::with_capacity(8 * written.len());
     for &(balance, amount) in written.iter().rev() {
         let offset = Place::of(balance.account()).offset;
         let is_last = match balance.asset() {
@@ -39,14 +38,13 @@ fn encode_one(written: &[Written]) -> Vec<u8> {
             _ => done.insert(balance),
         };
         if is_last {
-            patch[end..end + 2].copy_from_slice(&offset.to_le_bytes());
-            end += 2;
+            patch.extend(offset.to_le_bytes());
             // So a standing, and what is held, take no more bytes than a plain asset.
-            put_at(&mut patch, &mut end, balance.asset().rotate_left(1).wrapping_add(1).into());
-            put_at(&mut patch, &mut end, amount);
+            put(&mut patch, balance.asset().rotate_left(1).wrapping_add(1).into());
+            put(&mut patch, amount);
         }
     }
-    patch[..end].to_vec()
+    patch
 }
 
 /// Accounts from `len` on were opened and taken back, and are passed over.
