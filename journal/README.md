@@ -103,6 +103,7 @@ All other decisions follow, by subject. [The bugs](bugs/README.md) have an index
 | [Matched trades in an overload](matched-overload.md) | Shares follow the counterparties, and all clients skip their lines at the same moments. |
 | [Flat instructions](flat-instructions.md) | Arrays take the place of B-trees under the same roots, and a settled trade's terms are stored once. |
 | [The matched path](matched-path.md) | Encoding, short hashes, copies and waits for memory each gave a little, and sides did not become places in the chain. |
+| [One side of a trade, and what else capacity gained](one-side.md) | Protocol 3 remembers one side of a matched trade. A fresh network lacked credit, and tables and snapshots set execution back. |
 | [Larger blocks](larger-blocks.md) | Protocol 3 allows 16 MiB, but only a network that chooses them pays for them in its followers' memory. |
 | [Deltas](deltas.md) | Changed holdings are sealed every few seconds, and a state is loaded and served by patching each chunk. |
 | [Obligations](obligations.md) | A dated trade is a debt that one transaction settles in sets, and two rounds of attacks gave the rules their shape. |

@@ -77,7 +77,7 @@ These were the traps.
 - **An abandoned block is no divergence.** Only committed blocks are compared with certificates.
 - **In a stall the state would stay uncommitted,** and no account could be read. So a read that has waited a second has
   the tentative blocks undone.
-- **A snapshot must be of a committed state,** so the tentative blocks are undone before it begins.
+- **A snapshot must be of a committed state,** so the tentative blocks were undone before it began. It now [begins ahead](one-side.md#why-600000-a-second-was-slow).
 - **Signatures could no longer wait for the next proposal.** The first version [checked two blocks' worth
   together](cpu-slack.md#two-blocks-in-one-group) to save CPU. Now they are on the way to the endorsement, and are
   checked at once.

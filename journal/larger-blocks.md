@@ -14,7 +14,7 @@ about 540,000 matched or 2.65 million plain trades a second, however many cores 
 | Its bytes with its results | 66 MB | 123 MB |
 | A follower's memory, with three pages open | 512 MiB | 1 GiB |
 | All lanes together, the uncertified work, and a payer's overdraft | 64, 64 and 128 MiB | twice that |
-| What all lanes may order before anything is paid for | 32 MiB | the same |
+| What all lanes may order before anything is paid for | 32 MiB | the same, or [128 MiB once](one-side.md#why-600000-a-second-was-slow) if the genesis has them |
 | The fixed amount of a block's heaviest lanes | 512 KiB | the same |
 | What standbys rescue on an idle chain | 16 MiB | the same |
 

@@ -67,7 +67,7 @@ But a match needs the first side's terms. They would come from a random place in
 would have to carry those bytes anyway, and a notice must carry them to its member. We did not build it.
 
 Nor would places shrink an id that has ended. Its 121 bytes are the key, the member and the date by which a repeat is found and later forgotten, with their share of the tree and of two indexes. One line for both sides of a trade would halve
-them, but each side is kept until its own date and counts against its own member's quota. That needs a new format, and is not built.
+them, but each side is kept until its own date and counts against its own member's quota. That needs a new format. [Keeping only one side](one-side.md) does not, and protocol 3 does that.
 
 ## The brief's load
 
