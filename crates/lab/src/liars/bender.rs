@@ -95,6 +95,13 @@ impl Bender {
     }
 }
 
+/// A whole bender is soon cut off, and is then asked for nothing.
+pub(super) fn answers_only(seed: u64) -> Hooks {
+    let bending = Mutex::new(Bending::new(seed));
+    let bend = move |answer| bend_answer(&mut bending.lock(), answer);
+    Hooks { before_answer: Some(Box::new(bend)), ..Hooks::default() }
+}
+
 /// A true one, of a member that signs everything.
 fn share(rogue: &Rogue) -> PeerMessage {
     let (party, time, part) = (PartyId(rogue.me.0.into()), tallyrun_client::now(), Share::WHOLE);

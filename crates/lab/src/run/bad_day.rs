@@ -62,6 +62,7 @@ impl BadDay {
                     lasts,
                     who: *whos.choose(rng).expect("listed"),
                     leaders_first: false,
+                    honest_first: false,
                     effect,
                     external: false,
                 });
