@@ -68,6 +68,27 @@ So a silent author's lane is now always ordered only as far as it is acknowledge
 runs on the machines that gave 1,840 ms then gave **1,752 and 1,752**, with no gap over 400 ms later than 7 s after the
 crash. The runs before had such a spell more often than not, so two runs are good evidence and no proof.
 
+## Later blocks, and more batches
+
+Under protocol 3, `silent-third` at 40,000 a second on 100 shared machines of four cores gave 2,384 ms (at 1f837935, once). No view failed. The median was about 1,500 ms, a view took a third of a second, and the worst member's own machine seems to have stalled.
+The next nineteen had 2,000 to 2,200 ms in their worst seconds, and nearly all of those had a dead home.
+
+A leader made its block as soon as it had the parent, a whole round before anybody could vote for it. That is right while a round is one message delay. With a bare quorum it is the slowest machine's, so the block lay with its voters while newer batches missed it.
+The leader now waits for the median round, less the way to its farthest voter and a sixth of Δ. And with a third fewer lanes and links to serve, validators seal every 50 ms where it was 100.
+
+These are `forecast --members --validators 31 --seconds 60 --seed 1 --cases killed --batch-period-ms 100`, with a switch for each part. *Noisy* gave every seventh machine syncs of 40 to 160 ms. Each pair is the median, and the worst member's p99 in the second half.
+
+| | Quiet | Noisy |
+|---|---|---|
+| Before | 1,012; 1,248 | 1,184; 1,560 |
+| Later blocks, with 40 ms to spare | 992; 1,208 | 1,144; 1,520 |
+| The same with 10 ms | 984; 1,224 | 1,128; 1,528 |
+| A batch every 50 ms | 984; 1,200 | 1,168; 1,504 |
+| **Both** | **972; 1,176** | **1,128; 1,480** |
+| Both, and no batch waits to share a write | 964; 1,184 | 1,120; 1,464 |
+
+So they gain 70 to 80 ms, which would not have saved that run. A block that comes too late lengthens its view, and among 16 with half the disks slow there were 7% fewer blocks. What is left is three rounds that each wait for the slowest of 67 machines.
+
 ## What was left open then
 
 - **A lossy network was slower than it need be.** In those runs even the healthy network rose from 1,250 to about

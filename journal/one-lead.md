@@ -52,6 +52,36 @@ It was 2,096 and 1,384 when the first three are drawn from the nearest 15%, and 
 
 A first penalty of 4 s sent the client back to a turncoat, which passed its one trial and sat again. So the first is 30 s, and each relapse multiplies it by eight.
 
+That drawn order has since changed, as the next two sections say.
+
+## Trials
+
+On real processes, `liars-long --liars sitter` still gave 2,032 ms after its first minute, and 16.3 slow seconds. A trace of each member's leads showed two causes. A member met the sitters of its region one after another, and gave each all its envelopes for
+1.3 to 2 s. And at any hiccup of the honest lead that it had found, it went to the nearest that it had not tried, which was another sitter.
+
+So a wary client now gives a validator that has never served it one envelope, and the next envelope to the next validator. Each sitter then delays one envelope, the client finds the nearest honest lead within two seconds, and it has proven spares. A trial uses up no
+standby's word. Since trials are cheap, the first three places go to the nearest, and only a lead that has served and then sat makes the client look further afield. A liar that passes its trial costs what it did before, and envelopes that must keep their order still try one lead at a time.
+
+| The worst member's p99 in ms; `slow_seconds` | Before | With trials |
+|---|---|---|
+| `sitter`, among 31, 60 s, seed 11, second half | 1,504; 7.4 | 1,376; 4.0 |
+| `sitting-concealer`, the same | 1,504; 9.0 | 1,384; 6.0 |
+| `worst`, the same, whose second half has its burst | 3,792; 7.1 | 3,904; 4.9 |
+| `turncoat`, the same | 2,384; 1.0 | 2,040; 1.2 |
+| `liars-long --liars sitter` on real processes, after the first minute of about 285 s (two seeds) | 2,032; 16.3 | 1,688; 6.1 |
+
+## A lead that is always a little slow
+
+With trials, the mixed gang of `liars-long` gave 1,968 ms. Voters distrust a withholder's lane, so all that it leads takes 300 ms longer. That was too little to convict it. Each rescue paused it, the client came back after 2.5 s, and so it used up
+every standby's word for ten minutes. When that lead then really sat, nothing moved its envelopes, which took 5 s.
+
+The pauses give the client a second lead to compare it with. So a lead whose mean delay is 150 ms more than another's is *outpaced* at the next rescue, and goes to the back of the order for ten minutes. It is not avoided, so a heavy member still spreads over it.
+Beside `withholder` among 31, over 100 s with seed 11, that took the p99 from 3,728 to 2,736 ms, and the slow seconds from 3.8 to 2.2.
+
+Two things were wrong with its first form. It timed a lead's last envelopes after its conviction, and so outpaced it again and again. And a mean never aged, so once the whole chain was slower, a lead that had been quick long before outpaced every honest one in turn. A mean now counts for 15 s.
+
+Without a roster (`--protocol 2`), the first 20 s beside `worst` take 5,728 and 5,376 ms with seeds 21 and 22, where the first table has 7,968 and 7,680. Beside `sitter` they take 5,568, 5,248 and 4,736, with seeds 1, 2 and 22. The leaders are drawn differently under that version.
+
 ## A heavy member
 
 A lead gets half as much again as the chain's mean lane, which the client reads from its results' checkpoints. Applied always, that would send the busiest members of `quayline` abroad for nothing. So a floor of

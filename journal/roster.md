@@ -42,9 +42,10 @@ Since lasting distrust gains nothing against withholders by itself, only epochs 
 | Liars end epoch after epoch, by replacing their keys | Each began with a new lease and without hindsight | A new lease must be earned by a renewal, and what waits through a whole epoch is overdue |
 | Liars hold old complaints back until the lease has lapsed | Each of their blocks could take the next honest leader's turn | Beyond the lease a verdict takes no turn that is fixed |
 | Five lying seats all let their views fail | They kept the turns for 12 views, and commits paused for 14 s | After five views without a block the rotation has the turn |
+| A liar gives everybody large batches that it has not signed | Voters announced them as waiting, and the seats fetched them and threw them away, in every view. A validator of `liars-long` took in 1 MB a second of answers, and a forecast put 740 KB down to this | A batch is verified before it is announced |
 | Liars fail several views at once | The honest leader after them has no acknowledgements | Whoever finds a lane overdue acknowledges it to everybody. Otherwise that is [CO32](bugs/co32-a-sudden-leader-lacks-acknowledgements.md) |
 
-The first two and the last two showed in runs, and the others were found by reading.
+The first two and the last three showed in runs, and the others were found by reading.
 
 Three things in the prototype would have evicted honest leaders. An idle leader waits 200 ms for work, so an idle view gets that much more. In an outage every validator would complain of the leader of the moment, so one that does not hear a quorum does not.
 And with a third silent, views on [small machines](where-the-time-goes.md) took 371 ms, which is over 1.4Δ. Liars who vote only for each other would then have got every honest leader evicted. So the allowance follows the median of the last 15 leaders.

@@ -4,7 +4,7 @@ use clap::Parser;
 use tallyrun_protocol::{Epoch, View, leader_election::SEATS};
 
 use super::{tests::Line, *};
-use crate::sim::machine::Pace;
+use crate::sim::{machine::Pace, time::START};
 
 const MAX_FAULTY: u64 = 5;
 
@@ -104,4 +104,37 @@ fn without_liars_nobody_is_evicted_and_everybody_leads() {
         let has_led = |id| world.chain.links[1..].iter().any(|link| link.block.author == id);
         assert!(world.cast.committee.validators().all(has_led), "{case}");
     }
+}
+
+/// The blocks of some seconds, after f have been killed. The slow disks of some others make every round long.
+fn bare_quorum() -> (World, usize) {
+    let mut world = network(Case::Killed, &[]);
+    world.load = Some(Load { gap_ms: 20..=30, bytes: 400..=600 });
+    world.run_for(WARM_UP_MS).unwrap();
+    strike(Case::Killed, &mut world).unwrap();
+    world.machines.iter_mut().step_by(2).for_each(|machine| machine.pace.sync_ms = 160);
+    world.run_for(5_000).unwrap();
+    let first = world.chain.links.len();
+    world.run_for(15_000).unwrap();
+    (world, first)
+}
+
+/// A block that is made at once waits for three rounds: its parent's votes, its own, and the endorsements.
+#[test]
+fn a_bare_quorum_makes_its_blocks_as_late_as_it_can() {
+    let (world, first) = bare_quorum();
+    let links = &world.chain.links[first..];
+    let ages_ms: u64 = links.iter().map(|it| it.at - it.block.time.since(START)).sum();
+    let rounds = ages_ms as f64 / 15_000.0;
+    assert!(rounds < 2.65, "a block waits for {rounds:.2} rounds");
+    assert_eq!(evictions(&world), [0, 0]);
+}
+
+#[test]
+fn a_bare_quorum_seals_twice_as_often() {
+    let (world, first) = bare_quorum();
+    let [from, to] = [&world.chain.links[first], world.chain.head()].map(|link| &link.block);
+    let lane = to.author;
+    let period_ms = to.time.since(from.time) / (to.tip(lane).sequence - from.tip(lane).sequence);
+    assert!((48..=55).contains(&period_ms), "a batch every {period_ms} ms");
 }
