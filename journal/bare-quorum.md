@@ -87,6 +87,8 @@ These are `forecast --members --validators 31 --seconds 60 --seed 1 --cases kill
 | **Both** | **972; 1,176** | **1,128; 1,480** |
 | Both, and no batch waits to share a write | 964; 1,184 | 1,120; 1,464 |
 
+The first form also acted just after outages, when few are heard and the median round is the outage's. Seed 5 of `sim --validators 16 --epochs` then missed its 5 s. Both rules now wait until nine views in a row have had a QC.
+
 So they gain 70 to 80 ms, which would not have saved that run. A block that comes too late lengthens its view, and among 16 with half the disks slow there were 7% fewer blocks. What is left is three rounds that each wait for the slowest of 67 machines.
 
 ## What was left open then
