@@ -25,6 +25,8 @@ We built four changes, and ran the seeds 0 to 599 with them.
 
 None ends it, and seed 92 fails with all. Liars could also undo the first by showing no TC, and the second has no argument yet for a vote on an early block. So none is in.
 
+**Under a roster** the same can happen. Of the seeds 0 to 199 of `sim --validators 16`, seed 53 misses the 5 s. Blocks commit again after one second, but usurpers fail their turns and two honest leaders owe theirs, so three lanes' backlogs are not ordered in time.
+
 ## Known issue
 
 If a third of the validators lie by leading as slowly as they may, and several of their turns follow an outage, commits can take more than 5 s to resume. Among ten validators that happens in about one
