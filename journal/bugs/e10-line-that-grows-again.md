@@ -31,7 +31,7 @@ Doubling once a quarter more than the old capacity is delivered took the simulat
 [the other fixes of recovery](../recovery-from-bad-lines.md), and 4.0, 6.3 and 4.4 s after them. So it still misses its limit in some runs.
 
 **After loss.** `tests/outside/run --seed 492793450 --only 'weather -n 7'` has 8 s of heavy loss. All validators then refuse work because "the lines between validators are full", for 3.8 to 6.5 s, and for 4.5 s in one run with
-[the window](../window.md). With [steady shares](../steady-shares.md), 14 calls took up to 6.9 s on cores that were 86% busy. That the links' rate is the cause has not been traced.
+[the window](../window.md). With [steady shares](../steady-shares.md), 14 calls took up to 6.9 s on cores that were 86% busy. Blocks came again within 2 s, and what got in took about a second. But admissions only doubled each second, from 29, and refusals ended after 6 s. That the links' rate is the cause has not been traced.
 
 ## Known issue
 
