@@ -31,9 +31,45 @@ We also tried not to dial a peer whose own attempt was being answered. `handshak
 **The scrub** took three or four of the 32 cores in those seconds, and now waits for five. We did not measure that by itself.
 
 With all of that, three runs at 4ca70d4b recovered in **5,143** and 4,920 ms, in 4,353 and 4,440, and in 4,389 and 4,802. The first is a miss. In it the host withheld 68 s of processor time, and in the others 27 and 17.
-They did not alternate with release 0.4.1. So the margin is thin, and [C21](bugs/c21-hundred-recover-late.md) stays open.
+They did not alternate with release 0.4.1. So the margin was thin.
 
-What is left is the second of listening, rule 6's two views, and the signatures of the members' backlog, which took 14 cores for a second.
+### The first blocks
+
+We then logged each step at all 100 validators, in three runs. These are the medians of one second restart, in ms from the first start.
+
+| | |
+|---|---|
+| 235 | The process has opened its store |
+| 660 | It has replayed |
+| 1,300 | It has listened for its second, and takes envelopes |
+| 1,740 | Rule 6's two views are over |
+| 1,850 | The first block comes, and orders few of the lanes |
+| 2,410 | The second comes, 560 ms later, where 150 are usual |
+| 2,820 | The own lane has a new commit |
+| 3,360 | The member has one. The slowest has it at 3,560 |
+
+From 1.0 to 2.5 s about six cores were idle, and then the backlog's signatures filled them all. So the backlog was ordered too late, for two reasons.
+
+- **What no block had ordered was on its author's disk alone.** Everybody had to ask for it, lane by lane. An author now sends it once, unless more than f others are voting.
+- **One late starter forbade an early block** after the failed views, and among 100 there are up to 14. It now takes half of the votes that the view can spare.
+
+The two were switched off and on in turns at 84d6c8ce, in `restart-all --validators 100`. Each pair is the first restart and the second.
+
+| | | | | The host withheld |
+|---|---|---|---|---|
+| Without | 4,085; 4,253 | 3,879; 4,006 | 3,766; 4,088 | 11, 4 and 12 s |
+| With | 3,707; 4,098 | 3,566; 3,563 | 3,696; 4,075 | 3, 2 and 1 s |
+
+That is 230 ms less on average. But the ranges overlap, and the host was busier in the runs without, so the gain may be smaller. Most of the way from 5.1 s is a quieter host.
+The first change by itself ran once among ten validators on four busy cores, which the second does not affect. The last lane committed after 2,258 and 2,392 ms, and after 2,667 and 2,762 without it. The slowest member gained nothing there.
+We did not measure the second by itself, and none of these runs alternated with release 0.4.1.
+
+| Option | Why not |
+|---|---|
+| Listen for 500 ms | One run took 2,844 and 3,458 ms. But that second is what lets newcomers reach an old image, so it guards against a second chain |
+| Let a client's window open 16 times as fast for a validator that was only starting | Among ten validators the slowest member took 3,072 to 3,290 ms, and 2,991 to 3,237 without it, in two runs each. Refused holds close the window again |
+
+What is left is the second of listening, rule 6's two views, and the signatures of the members' backlog, which take about 12 s of processor time. [C21](bugs/c21-hundred-recover-late.md) stays open for machines without cores to spare.
 
 ## Two minutes away
 
@@ -50,6 +86,7 @@ A peer's requests shared one queue, in which a request for batches brings megaby
 
 At 4ca70d4b, which also executes faster, one run fetched one snapshot in 14.7 s. It answered after 19.5 s and was healthy after 30. The worst member's p99 was 1,264 ms, and 1,416 from the return on.
 Its checker followed the chain, by `--set history.retention_mib=100000`. Three seconds were lost on a first download from the one peer that had offered by then. By reading, it was left as soon as others offered, as a liar's would be.
+A second run, at 84d6c8ce, answered after 20.7 s, with a p99 of 1,216 ms, and 1,328 from the return on.
 In one run each, side by side, `huge-restart` answered after 1.8 s, and `large-join` after 20.9 s in 8,466 MiB.
 
 | Option | Why not |
@@ -74,6 +111,10 @@ The last of those changes has run only at a twentieth of the rate, on four cores
     tallyrun-lab run scenarios/steady-day.toml --rate 10000 --accounts 50000 --seconds 600 --set history.retention_mib=300 --set history.snapshot_min_mib=2
 
 It **missed** both limits, and those on waits. From the third minute on the folder stayed between 0.93 and 0.98 of its budget, but reached 1.02 once. Memory stood at 447 to 463 MiB from 180 s to 570 s, and rose to 503
-in the last half minute, when waits reached 30 s. The half hour at the full rate has not been run.
+in the last half minute, when waits reached 30 s.
+
+The whole half hour then ran once at b1613ae4, with the seed 1752476118, on ten cores that other work shared. Memory in the second half was 0.999 of the first, and the folder took at most 0.948 of its budget, over 31 snapshots.
+But those cores carried only 128,000 of the 338,000 instructions and transfers a second, and the members turned the rest back. So the run **missed** its limits on waits and shares. It shows both bounds in a lasting overload, and not at the full rate.
+On a quiet machine that load takes about ten cores, with the lab.
 
 **A restart of all four** at 200,000 a second loaded its state in 0.46 s, replayed 27 blocks, and answered after 2.7 s.

@@ -101,5 +101,5 @@ Since then the replay has been cut to the last delta, and handshakes are no long
 
 ## Known issue
 
-If validators have no cores to spare, as when 100 share one machine, commits can take over 5 s to resume after an outage. After a restart of all on 32 cores it took 4.4 to 5.1 s.
-Give each validator [its cores](../../docs/operate/operating.md). `restart-all` shows it with `--validators 100`. Test: `every_lane_commits_in_time_after_a_restart_of_all_on_full_cores`.
+If validators have no cores to spare, as when 100 share one machine, commits can take over 5 s to resume after an outage. A restart of all on 32 quiet cores now takes 3.6 to 4.1 s, but a busy host has added a second.
+Give each validator [its cores](../../docs/operate/operating.md). Test: `every_lane_commits_in_time_after_a_restart_of_all_on_full_cores`.
