@@ -56,6 +56,18 @@ what was certified in ms. No run had a violation, and a miss is in bold.
 `crash-overload` kept 101% before the crash and 104% after it, and `heedless-overload` 89%. `plain-overload` kept 94 and 96%, with a p99 of **3,936** and **4,224**. There members sign 12 s of work in the 3 s before their windows
 come into force, and the heaviest is then refused for seconds whenever the lag peaks.
 
+With backlogs let out evenly, and without the trace, the waits on lines are shorter. In this round the cores waited for their host for 74 s in all, where they had for under 4 s before. We have not shown that this explains the third run.
+
+| Scenario, seed | Refused at the usual load | Twice | Five times | Afterwards |
+|---|---|---|---|---|
+| `lines-overload`, 4184109907 | **12%** | 7,987; 3,616 | 9,361; 3,392 | 6,017 |
+| 1805652781 | **8.5%** | 8,886; 3,824 | 9,305; 3,456 | **5,907** |
+| 3754917590 | **25%** | **6,870**; 3,344 | **6,956**; 3,584 | **5,909** |
+| `execution-overload`, 2503417012 | **4.8%** | 6,409; 2,384 | 6,246; 2,096 | 6,652 |
+
+On lines the heaviest member's machine carries 10.5 of its 15 Mbit/s on average, and the whole line in its busiest seconds. A member that ignored its window there had worked off the cold start after 12 s, and then had a p99 of 2.5 s.
+So the line suffices, and the window is still too tight for a member whose results take 1.3 to 1.8 s without a queue. A span that follows the member's own least delay has not been tried.
+
 ## Members that sign everything
 
 Validators now count what each payer has had of all lanes, and [hold it to 1.3 times its usual part](../crates/admission/README.md#parties-that-ignore-their-windows) while execution lags. These are single runs of `heedless-overload`.
