@@ -34,12 +34,15 @@ That build matters for more than its 80 s. The README's `cargo run` puts it in t
 
 The tests of `clocks` had grown to 301 s, taking turns with one clock. Each now runs in a process of its own, and Rust's tests went from 971 s to 658 s, in single runs. We did not try `cargo nextest`, since the gate must run the README's command, which needs only Rust and a C compiler.
 
-By 0.5.0 a run took 23.4 to 25 minutes. It had three waits that did nothing:
+By 0.5.0 a run took 23.4 to 25 minutes. It had three waits:
 
 | The wait | Seconds | What replaced it |
 |---|---|---|
-| A fourth release build, for the README's `cargo run` | 168, at the end of the longest chain | That command builds the whole workspace's features, in which `jni` gives `simdutf8` its `std`. CI and Maven now name their programs by `--bin` and not by `-p`, and so share its build |
+| A fourth release build, for the README's `cargo run` | 168, at the end of the longest chain | **Nothing: the attempt failed.** Naming both programs by `--bin` gives the same features as `cargo run`, and the same `--unit-graph`. But 79 units were still compiled again, with another hash of their profile. We guess that the lab changes which of them need object code beside their bitcode |
 | The faults' ten cores stood idle while `pytest` went on | 320 | Seven more processes of `pytest` wait for that stage to end, and then take its cores. Each core has as many processes as before |
 | The open bugs' scripts ran alone, after all else | 51 | They follow the faults, on those cores |
 
 Giving `pytest` more processes on its own cores, or running two of Rust's test programs at once, would have been simpler. Both give real validators less of a core, which is how [tests have failed by chance](bugs/f4-tests-that-failed-by-chance.md).
+
+The one run since then shared its machine with other compilers, so it shows no gain: 1,050 s for compiling, and then 553 s for the faults, 768 s for `pytest` and 841 s for Rust's tests. Those now take longest.
+The model checker's five tests took 112 s of that on at most five cores, and could run beside `cluster` and `state`, which start no validators.

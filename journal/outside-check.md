@@ -201,7 +201,8 @@ Both fit [C21](bugs/c21-hundred-recover-late.md), in which the machine has no ti
 We have not proved that it would not happen with more cores.
 
 On 0.5.0 the check runs any schedule among more than 12, and six of its usual runs have 16 validators. With the seed 70123, on five idle cores each, five were clean. In `restarts` a block was pruned before the checker had read it, so it now reads sooner at that size.
-`crowd -n 100` was stopped after 420 s, without a verdict.
+`crowd -n 100` was stopped after 420 s, without a verdict. `crowd -n 19` ran twice on four cores. Beside compilers, with those cores full, links flapped, commits paused for 20 and 29 s, envelopes that had been taken did not commit, and the epoch did not end.
+No answer was wrong. That fits [C21](bugs/c21-hundred-recover-late.md), but is not traced. On a lighter machine and a later build the same seed was clean.
 
 ## Not tried
 

@@ -78,7 +78,7 @@
             </goals>
             <configuration>
               <skip>${skipTests}</skip>
-              <commandlineArgs>build --locked --release --bin tallyrun --bin tallyrun-lab</commandlineArgs>
+              <commandlineArgs>build --locked --release -p tallyrun -p tallyrun-lab</commandlineArgs>
             </configuration>
           </execution>
         </executions>
