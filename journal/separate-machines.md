@@ -144,12 +144,12 @@ In those the median did not move. A member that spreads over all lanes meets the
 
 ### A million a second
 
-On that second set it **collapsed** (seed 1799582492): 28% were turned back, and the median was 3.5 s. Fifteen machines lost over a third of their time, and some dropped 300,000 packets. Two of those led in the fourth second, and their views failed.
+On that second set, and with that build, it **collapsed** (seed 1799582492): 28% were turned back, and the median was 3.5 s. Fifteen machines lost over a third of their time, and some dropped 300,000 packets. Two of those led in the fourth second, and their views failed.
 Standbys then made copies of a sixth of the envelopes, which were a third of the ordered work, and blocks were full. That is [K17a](bugs/k17a-overload-feeds-itself.md). In the last eight seconds the median was back at 1.4 s.
 
 ### Three hundred validators on two cores each
 
-**The network stopped** within seconds of the load's start (seed 1799583075). Even idle, a validator sent 7,000 packets a second, and with its tunnel that took 1.6 of the two cores, counting what the host withheld.
+With the build of `national`'s second run, **the network stopped** within seconds of the load's start (seed 1799583075). Even idle, a validator sent 7,000 packets a second, and with its tunnel that took 1.6 of the two cores, counting what the host withheld.
 Under load the sockets overflowed, links went down, and after a minute a validator had 33 of its 299. It did not recover while members kept trying. The target's machine has 8 cores, so this shows that two such cores are too few, and that the links do not bear it well ([U25](bugs/u25-three-hundred-on-two-cores.md)).
 
 ### A third silent, and a third lying
