@@ -25,7 +25,7 @@ These are quiet profiles of b1613ae4 by `perf`, with the kernel, in percent of a
 | Signatures and parsing | 5 | 5 | 24: the curve 17 |
 | Deltas, results and the disk | 6 | 8 | 3 |
 
-Beyond BLAKE3 and the curve, which are within 1.5 times their count of instructions, no function has over 5% in the first or the last. Speculation mostly waits for the records of accounts.
+The curve takes 1.5 times what we reckon from its count of instructions. Beyond it and BLAKE3, no function has over 5% in the first or the last. Speculation mostly waits for the records of accounts.
 
 ## One side of a trade
 
@@ -80,7 +80,7 @@ One quiet run each, in turns. The cores are a validator's mean over 7 s, from ab
 
 - **Writing integers without branches** made unpacking a quarter slower, and did nothing for deltas. A column's numbers are mostly of one length. Both are taken back.
 - **One unit of code generation** gains about 5%, but the build took 381 s where it takes 152. It is `CARGO_PROFILE_RELEASE_CODEGEN_UNITS=1` for whoever wants it.
-- **The API takes more than in 0.4.1,** because it packs notices. Packing only pages of 2,048 endings or more would spare most of that, but it costs bytes, which we could not weigh on `national-scaled` in time.
+- **The API takes more than in 0.4.1,** because it packs notices. Packing only pages of 2,048 endings or more would spare most of that, but it costs bytes. One pair of runs of `national-scaled` on eight shared cores was overloaded, and says nothing about them.
   Not packing for clients on loopback would have improved this benchmark and no real network.
 - Each submission reads a page or two from every recent run of the index of ids, which is 2 to 3% of a validator. A filter in memory would spare that.
 - `quayline-local` has no large item that is far from its least. [Sending the x of each signature's point](matched-path.md#the-briefs-load) is the largest gain that we know, at a twelfth.
