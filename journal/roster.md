@@ -62,7 +62,6 @@ These are from `forecast --members --validators 31 --batch-period-ms 50 --second
 | `worst` | 2,544; **2,112**; 1,664 | 7.9 | 4 |
 
 Captures cost more. Among 31, with an epoch ending meanwhile, the worst second took 6 s beside a `captor` and 13 s beside a `tyrant`, and no batch was kept out for more than 23 views. Among 100, with all 33 liars in a row in the order, it was 42 views, of the 58 allowed.
-Forecasts of 30 minutes, and of 20 among 100, have not been run.
 
 The next are of real processes at 594ba74e, on a machine with 32 EPYC cores, once each. `liars-long` had 12 of the cores, and the last two kinds ran for 290 s.
 
@@ -74,6 +73,56 @@ The next are of real processes at 594ba74e, on a machine with 32 EPYC cores, onc
 
 Without liars there was no verdict and no lapse. In three alternating runs of 30 s, `jitter` had a p99 of 1,872, 1,376 and 1,376 ms before the roster, and 1,416, 1,368 and 1,360 with it. In one of 25 s, `quayline-local` had 1,336 and 1,320.
 Twelve scenarios of faults ran with their 16 validators on four cores. Ten met their limits. `restart-all` took 5,728 ms to recover and `partition-firewall` 5,774, and the build before was not run there. Outages brought up to two verdicts against honest leaders.
+
+## The long runs
+
+These came after [the client's trials](one-lead.md#trials). The first are `forecast --members --validators 100 --seconds 1200` with seeds 8101 to 8103, before a lead's mean delay aged. Each took a core for 43 to 54 minutes. No envelope expired, no lease lapsed, and no honest leader was evicted.
+
+| Liars | The worst member's p99 in ms: first 20 s | 20 minutes | `slow_seconds` |
+|---|---|---|---|
+| `concealer` | 4,480; 4,928; 6,304 | 1,656; 1,312; 2,272 | 10.8; 6.9; 13.7 |
+| `sitter` | 4,928; 4,896; 3,248 | 1,424; 1,520; 1,384 | 3.6; 6.2; 2.6 |
+| `worst` | 4,352; 5,600; 2,848 | 2,096; 1,848; 1,976 | 14.7; 8.7; 11.4 |
+
+The next are `forecast --members --validators 31 --batch-period-ms 50 --seconds 1800 --seed 8201`, before blocks were [put off for a bare quorum](bare-quorum.md#later-blocks-and-more-batches). Other seeds, and the kinds that are not listed, have not been run.
+
+| Liars | The worst member's p99 in ms: first 20 s; 30 minutes | `slow_seconds` | Evictions of liars + of honest leaders; lapses |
+|---|---|---|---|
+| `bad-signer` | 2,272; 1,352 | 1.1 | 0+0; 0 |
+| `baiter` | 3,168; 1,368 | 5.8 | 8+0; 0 |
+| `captor` | 5,440; 1,616 | 3.9 | 1+0; 1 |
+| `client-liar` | 1,688; 1,136 | 0.3 | 0+0; 0 |
+| `clock-stopper` | 5,216; 1,344 | 1.1 | 1+0; 1 |
+| `concealer` | 3,024; 1,472 | 12.8 | 8+0; 0 |
+| `framer` | 1,448; 1,352 | 0.0 | 0+0; 0 |
+| `glutton` | 2,368; 1,240 | 3.2 | 8+0; 0 |
+| `junk` | 2,176; 1,360 | 0.6 | 5+0; 0 |
+| `laggard` | 2,960; 1,768 | 8.9 | 1+0; 1 |
+| `lane-forker` | 2,144; 1,360 | 0.7 | 0+2; 0 |
+| `last-moment-leader` | 2,256; 1,240 | 3.2 | 8+0; 0 |
+| `phantom` | 1,976; 1,360 | 0.2 | 1+0; 0 |
+| `picker` | 1,816; 1,512 | 0.8 | 0+0; 0 |
+| `saboteur` | 2,960; 1,360 | 5.5 | 8+0; 0 |
+| `sitter` | 4,080; 1,472 | 5.0 | 5+0; 0 |
+| `sitting-concealer` | 5,984; 1,488 | 11.8 | 5+0; 0 |
+| `skimmer` | 1,784; 1,632 | 0.0 | 0+0; 0 |
+| `sleeper` | 2,912; 1,232 | 2.1 | 3+0; 0 |
+| `spender` | 3,536; 1,352 | 2.8 | 3+0; 0 |
+| `starver` | 1,696; 1,440 | 0.0 | 0+0; 0 |
+| `turncoat` | 2,528; 1,448 | 1.1 | 0+0; 0 |
+| `tyrant` | 7,968; 1,568 | 13.5 | 12+0; 0 |
+| `withholder` | 2,560; 1,400 | 1.8 | 5+0; 0 |
+| `worst` | 3,568; 1,584 | 4.6 | 3+0; 0 |
+
+The last are of real processes at e4657c51, with seed 9201, once each, on 16 EPYC cores. The first 20 s of 0.4.1 are of `liars --validators 40 --loss 0.1 --seconds 20`.
+
+| `liars-long` | The worst member's p99 in ms: first 20 s of 0.4.1; first 20 s | After the first minute | `slow_seconds` |
+|---|---|---|---|
+| Mixed | 3,744; 2,832 | 1,800 | 1.8 |
+| `sitter` | 6,272; 5,472 | 1,688 | 7.5 |
+| `last-moment-leader`, for 20 s only | 4,512; 1,456 | | |
+
+In the calms of `bad-day` the worst member's p99 was 1,896 ms, and 2,112 under 0.4.1. Its slowest recovery took 3,644 ms, and 3,496 under 0.4.1.
 
 ## What it costs
 
