@@ -3,7 +3,7 @@
 **The problem.** After [the first work on the matched path](matched-path.md), a validator took 0.8 of the processor time of release 0.4.1 where the aim was 0.6, and 600,000 matched trades a second had a p99 of 4,864 ms for no known reason.
 Nobody had tried three million plain ones, or profiled a hundred validators at the brief's load.
 
-**The answer.** Protocol 3 remembers only one side of a matched trade, and several smaller changes follow below. A validator now takes **about 0.7.** The tail at 600,000 had three causes, which are mended.
+**The answer.** Protocol 3 remembers only one side of a matched trade, and several smaller changes follow below. A validator now takes **about 0.7.** Three causes of the tail at 600,000 are mended, but over a whole minute execution still falls behind.
 Three million a second and `quayline-local` are bound by the machine, and **all the aims are still missed.**
 
 *Quiet* figures are from virtual machines of 32 EPYC cores with AVX2, with the release profile. Each job had another machine, so only runs of one job can be compared.
@@ -75,6 +75,23 @@ One quiet run each, in turns. The cores are a validator's mean over 7 s, from ab
 | `quayline-local --seconds 12`, dc3af2a9 | 1,272 | 6.0 | |
 | the same, new | **1,504** | **6.4** | |
 | with one unit of code generation | 1,312 | 6.1 | |
+
+## The last comparison
+
+These are quiet runs of 4e41c7c6, in turns with dc3af2a9. The host held back 2 s at most in any of them. The first five rows are a validator's mean cores over 5 to 9 s of `peak --matched`, from about the eleventh second, and those runs were not checked.
+
+| | dc3af2a9 | New | Part |
+|---|---|---|---|
+| `--rate 300000` | 3.77; 4.01; 3.82 | 2.85; 2.54; 2.74 | **0.76; 0.63; 0.72** |
+| the same, with the experiment of packing only pages of 2,048 endings or of several blocks | | 2.36 | 0.62 |
+| with 100,000 accounts, whose portfolios grow large | 3.60 | 2.47 | 0.69 |
+| with references of 35 characters, and 5 million accounts | 3.90 | 2.64 | 0.67 |
+| `--rate 20000 --one-per-envelope`, and 5 million accounts | 1.32 | 1.21 | 0.92 |
+| `quayline-local --seconds 12`, µs for each transaction | 6.08; 6.06; 6.08 | 6.29; 6.10; 6.27 | **1.02** |
+| its worst member's p99, ms | 1,280; 1,264; 1,248 | **1,320; 1,328; 1,288** | |
+
+The checker of the next run was at work during the three single rows. **`peak --matched --rate 600000 --seconds 60` certified only 89%,** with no violation. Its first seconds had a p99 of 2.1 to 2.4 s. From the eleventh second,
+when ended sides begin to be removed, execution lagged by up to six blocks, and from the twenty-sixth members turned entries back. So the run of 18 s above was too short to show it.
 
 ## What lost, and what is left
 
