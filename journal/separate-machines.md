@@ -160,3 +160,11 @@ These ran at 1f837935 on 100 machines of 4 cores, with 40,000 a second and a mil
 |---|---|---|---|---|
 | `silent-third` | 1799583900 | **2,384** from 10 s after the crash | 1,424 | No view failed. Every vote is needed, so the slowest machine sets the pace: 3.4 blocks a second |
 | `liars-long` for 130 s | 1799584000 | 1,696 after 13 s, and 3,616 in the first 20 | 1,192 | 2.1 `slow_seconds`. Release 0.4.0 stayed at 3,856 |
+
+## The final code of release 0.5.0
+
+**The questions.** The runs above are of several commits, and none was checked to its end. What does the finished code give, with whole checks?
+
+1. On 100 machines of 4 cores: the healthy network, a third silent now that a bare quorum is helped, and 33 liars for the whole ten minutes.
+2. On 100 machines of 8 cores: `national`, and a million a second.
+3. Do 300 validators meet 1.5 s once each has 4 cores?
