@@ -1,8 +1,10 @@
-"""What releases 0.4.0 and 0.4.1 have stored goes on, and nothing is booked or paid twice."""
+"""What releases 0.4.0 to 0.5.0 have stored goes on, and nothing is booked or paid twice."""
 
+import asyncio
 import csv
 import importlib
 import json
+import shutil
 import subprocess
 import tarfile
 from pathlib import Path
@@ -15,7 +17,8 @@ from outside import ports
 
 RECORDED = ROOT / "tests/old-members"
 # The record of 0.4.0 has no files and no export. Other tests make those with that release itself.
-only_0_4_1 = pytest.mark.parametrize("unpacked", ["0.4.1"], indirect=True)
+since_0_4_1 = pytest.mark.parametrize("unpacked", ["0.4.1", "0.5.0"], indirect=True)
+only_0_5_0 = pytest.mark.parametrize("unpacked", ["0.5.0"], indirect=True)
 
 
 def run(words: str) -> int:
@@ -29,13 +32,14 @@ def book_in_java(*names: str) -> dict[str, int]:
     return {name: int(height) for name, height in map(str.split, lines)}
 
 
-@pytest.fixture(autouse=True, params=["0.4.0", "0.4.1"])
+@pytest.fixture(autouse=True, params=["0.4.0", "0.4.1", "0.5.0"])
 def unpacked(tmp_path, monkeypatch, request):
     with tarfile.open(RECORDED / f"{request.param}.tar.xz") as archive:
         archive.extractall(tmp_path)
     monkeypatch.chdir(tmp_path)
     for name in "TALLYRUN_NETWORK", "XDG_STATE_HOME":
         monkeypatch.setenv(name, str(tmp_path))
+    return request.param
 
 
 @pytest.fixture
@@ -100,14 +104,17 @@ def test_the_blocks_replay_to_the_same_roots():
     assert answer("audit --config validator-0/config.toml")["certified"] > 0
 
 
-@only_0_4_1
+@since_0_4_1
 def test_the_validator_starts_from_its_snapshot_and_deltas(validator):
     assert run("transfer 1 USD --from 130 --to 131") == 0
     assert not list(Path().rglob("*.damaged*"))
 
 
-@only_0_4_1
-@pytest.mark.parametrize("is_raised", [False, True])
+@pytest.mark.parametrize(
+    ("unpacked", "is_raised"),
+    [("0.4.1", False), ("0.4.1", True), ("0.5.0", False)],
+    indirect=["unpacked"],
+)
 def test_journals_end_as_they_began_and_send_nothing_again(validator, is_raised):
     if is_raised:
         raise_the_protocol()
@@ -121,11 +128,12 @@ def test_journals_end_as_they_began_and_send_nothing_again(validator, is_raised)
     assert results("inbox", "envelope") == sent
 
 
-@only_0_4_1
-def test_the_export_goes_on_with_the_same_balances(validator, monkeypatch):
+@since_0_4_1
+def test_the_export_goes_on_with_the_same_balances(unpacked, validator, monkeypatch):
     monkeypatch.syspath_prepend(ROOT / "tests/old-network")
     monkeypatch.delenv("PGPORT")
-    raise_the_protocol()
+    if unpacked == "0.4.1":
+        raise_the_protocol()
     with importlib.import_module("postgres").running() as server:
         server.query(Path("export.sql").read_text())
         assert run(f"export --once --postgres {server.url}") == 0
@@ -133,3 +141,38 @@ def test_the_export_goes_on_with_the_same_balances(validator, monkeypatch):
         before = Path("balances.txt").read_text().splitlines()
         expected = [line for line in before if not line.startswith(("130|", "131|"))]
         assert server.query(f"SELECT account, asset, amount {others}").splitlines() == expected
+
+
+async def fees_repeat() -> list[bool]:
+    fee, signers = [t.Transfer(123, 124, t.CASH, 1)], [t.SecretKey.development(23)]
+    keys = "FEE-1", "FEE-2", "FEE-3"
+    async with t.Client.open(".") as client, t.Outbox("fees", client, 23, "fees", signers) as fees:
+        return [(await fees.send(key, fee, timeout=PATIENCE)).is_repeat for key in keys]
+
+
+@only_0_5_0
+def test_turns_ids_cover_and_statements_are_as_they_were_left(validator):
+    assert run("verify statement.json --genesis genesis.json") == 0
+    assert asyncio.run(fees_repeat()) == [True, True, False]
+
+    # The notes of the old turns give back what the journals had.
+    shutil.rmtree("fees")
+    assert asyncio.run(fees_repeat()) == [True] * 3
+    sent = [results(name, "envelope") for name in ("finished", "inbox")]
+    for lost in "finished.csv.journal", "inbox/.journal", *Path().glob("*.results.csv"):
+        Path(lost).unlink()
+    assert run("recover finished.csv") == 0
+    assert run("submit finished.csv --rows 10") == 0
+    assert run("recover inbox --party 0") == 0
+    assert run("submit inbox --out advices --names names.csv") == 0
+    assert [results(name, "envelope") for name in ("finished", "inbox")] == sent
+
+    with t.BlockingClient(t.Client.open(".")) as client:
+        assert client.account(124).balance(asset=t.CASH) == 10**8 + 3
+        assert client.used_id(9, "ONCE").used_id is None, "its date has passed"
+        assert client.account(206).account.needs_consent
+        [pledge] = client.line(9, 8).line.pledges
+        assert pledge.quantity == int(Path("pledged.txt").read_text())
+        assert client.line(9, 7).line.survivor == 9
+        [net] = client.obligations(8)
+        assert net.obligation.low.withheld
