@@ -1,6 +1,6 @@
 //! Pins the formats of docs/reference/wire.md to `vectors.json`, which every SDK tests itself against.
 //!
-//! To change a format on purpose, run this with `WRITE_VECTORS=1`.
+//! To add vectors under a new key, run this with `WRITE_VECTORS=1`. Those that are there are frozen.
 
 #[path = "vectors/clearing.rs"]
 mod clearing;
@@ -39,11 +39,16 @@ const LIMITS: MandateLimits = MandateLimits {
 
 #[test]
 fn the_formats_match_the_published_vectors() {
-    let vectors = serde_json::to_string_pretty(&vectors()).unwrap() + "\n";
+    let vectors = vectors();
+    let published: Value = serde_json::from_slice(&fs::read(PATH).unwrap()).unwrap();
+    for (key, frozen) in published.as_object().unwrap() {
+        assert!(vectors[key] == *frozen, "a published format has changed, under `{key}`");
+    }
+    let vectors = serde_json::to_string_pretty(&vectors).unwrap() + "\n";
     if env::var_os("WRITE_VECTORS").is_some() {
         fs::write(PATH, &vectors).unwrap();
     }
-    assert!(vectors == fs::read_to_string(PATH).unwrap(), "a published format has changed");
+    assert!(vectors == fs::read_to_string(PATH).unwrap(), "the file differs from the vectors");
 }
 
 fn vectors() -> Value {
