@@ -1,12 +1,13 @@
 """A copy of a data folder passes `audit --backup` only if a network could go on from it."""
 
+import re
 import shutil
 import subprocess
 
 import pytest
 
 from desk import Desk
-from devnet import TALLYRUN, Devnet, eventually
+from devnet import ROOT, TALLYRUN, Devnet, eventually
 
 END_THE_EPOCH = (
     "govern set-parameters --max-skew-ms 750 --max-block-work 8388608"
@@ -130,8 +131,16 @@ def restore(desk, validator):
     status(desk, validator)
 
 
+def commands_for_a_second_chain():
+    """Those that the runbook quotes, by their names."""
+    runbook = (ROOT / "docs/operate/backups.md").read_text().partition("## A second chain\n")[2]
+    return {words.split()[0]: words for words in re.findall(r"`tallyrun ([^`]+)`", runbook)}
+
+
 def test_a_survivor_that_has_met_a_second_chain_goes_on_with_its_own_once_that_is_chosen(desk):
     network, others, survivor = desk.network, (0, 1, 2), 3
+    runbook = commands_for_a_second_chain()
+    assert runbook.keys() == {"confirm", "choose-chain", "epoch"}
     for validator in others:
         back_up(desk, validator)
     parted = status(desk, survivor)["committed"]
@@ -149,7 +158,7 @@ def test_a_survivor_that_has_met_a_second_chain_goes_on_with_its_own_once_that_i
     for validator in others:
         restore(desk, validator)
     for validator in 2, 1:
-        desk.run(f"confirm --config validator-{validator}/config.toml")
+        desk.run(f"{runbook['confirm']} --config validator-{validator}/config.toml")
     for restarted in others * 2:
         for validator in others:
             network.wait_until_healthy(validator)
@@ -177,7 +186,7 @@ def test_a_survivor_that_has_met_a_second_chain_goes_on_with_its_own_once_that_i
     for validator in 1, 2, survivor:
         network.kill(validator)
     saw_the_fork = sees_the_fork()
-    choice = desk.json("choose-chain --config validator-3/config.toml")
+    choice = desk.json(runbook["choose-chain"].replace("/etc/tallyrun", "validator-3"))
     assert choice["height"] >= paid["height"]
     assert saw_the_fork or choice["has_forgotten"]
     for validator in others:
@@ -188,3 +197,7 @@ def test_a_survivor_that_has_met_a_second_chain_goes_on_with_its_own_once_that_i
     for validator in range(4):
         network.wait_until_healthy(validator)
     assert desk.json(f"result {paid['id']} --validator 0")["height"] == paid["height"]
+
+    desk.run(END_THE_EPOCH)
+    eventually(lambda: all(status(desk, it)["epoch"] == 1 for it in range(4)))
+    assert len({desk.run(f"{runbook['epoch']} --validator {it}") for it in range(4)}) == 1
