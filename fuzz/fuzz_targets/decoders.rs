@@ -13,7 +13,7 @@ use tallyrun_protocol::{
     CertifiedTurn, Committee, Envelope, Genesis, Notice, Pass, PositionsPage, StateCertificate,
     Timestamp, Transaction,
     api::{
-        Fate, ListedObligation, Problem, Status,
+        Fate, ListedObligation, Problem, RosterStatus, Status,
         share::{Board, Exchange, Share},
     },
     codec,
@@ -31,7 +31,10 @@ fuzz_target!(|input: &[u8]| {
         1 => case.check::<Evidence>(drop),
         2 => case.check::<Safety>(drop),
         3 => case.check::<Problem>(drop),
-        4 => case.check::<Status>(drop),
+        4 => {
+            case.check::<Status>(drop);
+            case.check::<RosterStatus>(drop);
+        }
         5 => case.check(|envelope: Envelope| assert!(envelope.content().id() == envelope.id())),
         6 => case.check(|pass: Pass| _ = pass.is_authentic(COMMITTEE.network())),
         7 => case.check(|genesis: Genesis| _ = (genesis.check(), Committee::new(&genesis))),

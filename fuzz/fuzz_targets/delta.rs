@@ -31,12 +31,14 @@ struct Truth {
 static TRUTH: LazyLock<Truth> = LazyLock::new(|| {
     let (genesis, saved) = (tallyrun_fuzz::genesis(1), NamedTempFile::new().unwrap());
     let mut state = State::genesis(&genesis, None).unwrap();
+    tallyrun_fuzz::add_guards_and_cover(&genesis, &mut state);
     state.snapshot().unwrap().save(saved.path()).unwrap();
     let base = SnapshotFile::open(saved.path()).unwrap().into();
-    state.log_changes_above(Height(0));
+    state.log_changes_above(Height(1));
+    tallyrun_fuzz::add_guards_and_cover(&genesis, &mut state);
 
     let first = genesis_block(&genesis, &Committee::new(&genesis).unwrap());
-    let (network, time, from) = (genesis.network(), first.time + 1, AccountId(7));
+    let (network, time, from) = (genesis.network(), first.time + 3, AccountId(7));
     let instruction = Instruction {
         member: MEMBER,
         side: Side::Deliver,
@@ -56,7 +58,7 @@ static TRUTH: LazyLock<Truth> = LazyLock::new(|| {
     let entries = (0..50).map(transfer).chain(others).map(Entry::new).collect();
     let key = development::party_key(MEMBER);
     let envelope = Envelope::sign(network, time, 0, entries, &[&key]).unwrap();
-    let block = Block::new(BlockBody { height: Height(1), time, ..BlockBody::clone(&first) });
+    let block = Block::new(BlockBody { height: Height(3), time, ..BlockBody::clone(&first) });
     let (executor, saved) = (Executor::serial(), NamedTempFile::new().unwrap());
     state.execute(&block, &[], [&envelope], &executor);
     assert_eq!(state.pending_instructions().len(), 1);
@@ -87,7 +89,7 @@ fuzz_target!(|input: (Option<u8>, Vec<Edit>)| {
     fs::write(&copy, file).unwrap();
     let Ok(delta) = DeltaFile::open(copy.path()) else { return };
     let Ok(saved) = SavedState::new(*network, base.clone(), vec![delta.into()]) else { return };
-    (0..6).for_each(|index| drop(saved.chunk(index)));
+    (0..saved.chunk_count()).for_each(|index| drop(saved.chunk(index)));
     let Ok(loaded) = saved.load() else { return };
     assert_eq!(loaded.checkpoint(), state.checkpoint());
     assert_eq!(loaded.pending_instructions(), state.pending_instructions());

@@ -1,10 +1,12 @@
-//! The sending engine's journal, and the note of a turn, which anybody with the party's key can write.
+//! The sending engine's journal, and the notes of a turn and of a folder, which anybody with the party's key can write.
 
 #![no_main]
 
 use libfuzzer_sys::fuzz_target;
+use tallyrun_iso20022::note;
 use tallyrun_protocol::{
-    AccountId, Digest, Entry, Envelope, Note, PartyId, Timestamp, Transaction, Turn, development,
+    AccountId, Digest, Entry, Envelope, Note, PartyId, Timestamp, Transaction, Turn, codec,
+    development,
 };
 use tallyrun_sender::{Batch, Journal, Keyed, Subject};
 
@@ -23,6 +25,9 @@ fuzz_target!(|input: &[u8]| {
             usize::from(count)
         );
     }
+
+    assert!(codec::decode::<note::Note>(bytes).iter().all(|it| codec::encode(it) == bytes));
+    assert!(codec::decode::<note::Heading>(bytes).iter().all(|it| codec::encode(it) == bytes));
 
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&file, bytes).unwrap();

@@ -20,6 +20,7 @@ struct Truth {
 static TRUTH: LazyLock<Truth> = LazyLock::new(|| {
     let genesis = tallyrun_fuzz::genesis(1);
     let mut state = State::genesis(&genesis, None).unwrap();
+    (0..2).for_each(|_| tallyrun_fuzz::add_guards_and_cover(&genesis, &mut state));
     let chunks = state.snapshot().unwrap().into_chunks().collect();
     let file = NamedTempFile::new().unwrap();
     state.snapshot().unwrap().save(file.path()).unwrap();
