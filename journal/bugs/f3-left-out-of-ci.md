@@ -12,7 +12,7 @@ in `.ci/seeds`. `.ci/all-scenarios` runs the fault scenarios with their limits, 
 [Every loosened check](../checks-that-can-fail.md#checks-that-had-become-weaker-since) is strict again, rightly replaced, or an expected failure.
 **Still open:** four rows of that table, which are what CI leaves out.
 
-The scenarios alone take over two hours, and CI has 90 minutes. `.ci/all-scenarios` now has a mixed gang with `costly` and `link-abuser`, as `costly-gang`.
+**Why it stays.** The scenarios alone take over two hours, and CI has 90 minutes. Their limits on time also need idle cores, and CI runs three stages side by side. `.ci/all-scenarios` now has a mixed gang with `costly` and `link-abuser`, as `costly-gang`.
 
 **Tests.** `tests/test_ci.py`. Its `test_ci_leaves_out_no_check_on_a_machine_that_can_run_it` is expected to fail.
 

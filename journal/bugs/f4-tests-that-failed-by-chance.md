@@ -26,7 +26,7 @@ with 32 tests at once and a dozen other networks on the six cores. And in 1 of 7
 `the_checker_follows_a_chain_that_every_validator_prunes_and_members_close_their_day` the lab, which got a fifth of a core, fell behind
 the 2 MiB of history that the validators keep.
 
-What these have in common with the narrow lines is that a test cannot tell its own lack of time from the validators'.
+**Why it stays.** What these have in common with the narrow lines is that a test cannot tell its own lack of time from the validators'.
 `sound_validators_are_not_blamed_for_time_that_the_lab_itself_has_lost` shows that, by stopping the lab for three seconds in five,
 and is expected to fail. A lab that excused such a run would also excuse validators that crowd it out, so we have not built that.
 

@@ -34,6 +34,8 @@ Those two are K19c, the copies, and K19d, the waster. Both are decided in a lane
 The count of K19a is in the certified state, so only a transaction can lower it. A client that added a `sweep` to each sale would move shares that the member has not named, and could not tell a gift from a purchase that has just settled.
 For K19b, any order of the first page can be filled by whoever sends most, unless senders take turns. But the pages go by arrival, and clients of 0.4.0 page on from the last entry's place. So it takes a new filter by sender in the API, which was not built.
 
+**Why K19b stays.** It loses nothing, the sender's quota bounds it, and `instructions --counterparty` and the export both get past it. The filter changes no rule of the ledger, so any later release can add it without a new protocol.
+
 **Tests.** `a_member_that_sells_all_that_it_bought_has_its_room_back_whatever_another_adds` passes. Expected to fail are
 `one_member_cannot_push_anothers_instruction_off_the_first_page_of_those_that_wait` and `copies_of_others_envelopes_leave_room_for_a_party_without_a_pass`, for the other two ways.
 And a party that wastes a lane's credit can keep another's largest envelope out of that lane: `a_party_that_wastes_all_it_can_leaves_room_for_the_largest_envelope`.
