@@ -168,3 +168,42 @@ These ran at 1f837935 on 100 machines of 4 cores, with 40,000 a second and a mil
 1. On 100 machines of 4 cores: the healthy network, a third silent now that a bare quorum is helped, and 33 liars for the whole ten minutes.
 2. On 100 machines of 8 cores: `national`, and a million a second.
 3. Do 300 validators meet 1.5 s once each has 4 cores?
+
+All runs are of dfe9cccf, once each, under the conditions above. For the two sets of 100 we again started 15% more machines, and left out those that their hosts held back most before any validator ran. The 300 had no spares.
+The hosts still withheld 0.3 cores for each 0.8 that a machine of the first set used, and 0.4 for each 2.8 in the second.
+
+### One hundred machines of 4 cores
+
+All three met their limits, certified everything, and were checked to the end without a violation. The load was 40,000 a second.
+
+| Case | Seed | Worst member's p99 | Median | Also |
+|---|---|---|---|---|
+| `quayline --seconds 120` | 1799591931 | 1,472 | 928 | A usual second took 1,144. One honest leader missed its turn in the seventh second, which took 2,112 |
+| `silent-third`, a million accounts | 1799592103 | 1,728 from 10 s after the crash, and 3,280 over the whole run | 1,168 | Commits resumed after 2,380. It was 2,384 before [a bare quorum was helped](bare-quorum.md), but on other machines |
+| `liars-long`, likewise, for 600 s | 1799592198 | 1,880 after the first minute, 6,208 in the first 20 s, and 2,080 over the whole run | 1,144 | 7.1 `slow_seconds`. Members with an honest home took 1,672 |
+
+### One hundred machines of 8 cores
+
+**`national` missed again, with 2,176 ms** (seed 1799593508). The heaviest member was now next to its validator, on a machine of its own that sent 138 Mbit/s. All 50.8 million messages were certified, with a median of 1,004 ms. Four members were over 2 s.
+Eight seconds had a p99 above that: the first five, in which one honest leader missed its turn, and three from the 33rd on, which we have not traced. From the 38th second on, none took over 1,544. A validator took 1.9 cores and 22.5 GiB, and sent 70 Mbit/s.
+
+The serial replay read the whole chain and found no violation, and neither did the 97 other machines that finished their checks. We stopped the validators four minutes after the load, when three machines were still checking and the heaviest member's had read only half of the chain.
+One of the three had lost half of its processor time to its host, and its validator had not caught up ([U16](bugs/u16-three-did-not-catch-up.md)). So this run too was **not checked to the end,** and there was no second.
+
+**A million a second was carried for 60 s, but took 2,960 ms** (seed 1799593945). Everything was certified, no view failed, and the median was 1,056. Four members were over 2 s, and the host of the worst one's machine withheld three cores.
+A validator took 2.1 cores and sent 117 Mbit/s. We stopped before the replay had ended.
+
+An earlier run of it (seed 1799593296) was void, since our command reached the machines 5 s after the start time. It still showed how slowly such a backlog clears: members turned 7% back, and the p99 of a second was not under 2 s until the 45th.
+
+### Three hundred machines of 4 cores
+
+**We have no figure for the wait, and the network stopped after the crash** (seed 1799594430). The chain grew by about four blocks a second until then, and reached height 609. Then 99 validators were killed, so that all of the other 201 were needed.
+But about a dozen of those kept losing their links, and nothing was committed in the 90 s that followed. Members were still waiting for their verdicts when we had to give the machines back, and the lab writes their waits only after that.
+
+| A machine, each second | Packets in | Dropped at the socket | Cores used | Withheld by the host |
+|---|---|---|---|---|
+| The median, idle | 6,900 | 0 | 1.1 | 0.4 |
+| The median, in the second minute | 9,400 | 0 | 1.7 | 0.3 |
+| Five of the 19 that dropped packets then | 11,700 to 27,700 | 4,100 to 5,100 | 1.3 to 2.4 | 0.9 to 2.2 |
+
+So a validator whose socket overflows is sent up to three times as much as the others, and does not get out of that. It is [U25](bugs/u25-three-hundred-on-two-cores.md), and four cores did not mend it.

@@ -602,7 +602,7 @@ The letters of these ids name the part that was being tested.
 | [U19](u19-pool-of-one.md) | the export stood still behind a pool of one connection |
 | [U20](u20-blocks-of-failed-views.md) | memory and disk grow with each failed view, until the next commit |
 | [U21](u21-folder-outgrows-its-budget.md) | at a very high rate, a data folder outgrows a small retention budget |
-| [U25](u25-three-hundred-on-two-cores.md) | 300 validators on two shared cores each lose their links under load |
+| [U25](u25-three-hundred-on-two-cores.md) | Among 300 validators, one that is short of processor time loses its links |
 | [U24](u24-restart-beside-a-mute-leader.md) | a restart beside a mute leader can take over 5 s if an epoch ends |
 | [X2](x2-several-days-limits-at-once.md) | Several days' limits of a mandate can fall due on one date |
 | [LI21](li21-present-height-in-a-stall.md) | In a stall, the present height was below a certified one |
