@@ -114,3 +114,13 @@ fn one_twin_too_many_forks_the_chain() {
     let forks = |seed| run(seed, options).is_err_and(|found| found.promise == Promise::Agreement);
     assert!((0..100).any(forks));
 }
+
+#[test]
+fn the_adversary_refuses_options_that_it_would_ignore() {
+    for ignored in [&["--epochs", "--raise"][..], &["--protocol", "2"], &["--members"]] {
+        let mut lab = std::process::Command::new(env!("CARGO_BIN_EXE_tallyrun-lab"));
+        let output = lab.args(["sim", "--seeds", "0", "--adversary"]).args(ignored).output();
+        let error = String::from_utf8(output.unwrap().stderr).unwrap();
+        assert!(error.contains("cannot be used with"), "{ignored:?}: {error}");
+    }
+}

@@ -38,6 +38,7 @@ const OPENINGS: u64 = 15;
 pub struct Options {
     /// Let f validators, and the timing of all messages, search for harm. There are no other faults.
     #[arg(long, conflicts_with_all = ["twins", "liars", "absence", "early_absence", "fast_clocks", "members"])]
+    #[arg(conflicts_with_all = ["epochs", "protocol"])]
     pub adversary: bool,
     /// Δ: the longest that a message between honest validators may take, with the sync before it.
     #[arg(long, requires = "adversary", default_value_t = Config::default().max_delay_ms)]
