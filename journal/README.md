@@ -174,13 +174,14 @@ All other decisions follow, by subject. [The bugs](bugs/README.md) have an index
 | [The check from outside](outside-check.md) | Each run of the check of promises, with its seed and its verdict. |
 | [A last search of the validator](last-search-validator.md) | What a reader who had seen none of the fixes tried, found and left out. |
 | [A last search of the clients and the ledger](last-search-clients.md) | The same. It found a way to pay a bulk file's row twice. |
+| [Attacks on the late changes of 0.5](attacks-0.5.md) | Remembering one side of a trade, batches by columns, notices and the window all held. |
 | [The fault scenarios with their limits](all-scenarios.md) | Each run at its default size, with the misses, and the simulator's long runs. |
 | [What the fixes cost](cost-of-the-fixes.md) | Little where validators have cores to spare, and seconds where they have none. |
 | [Crash points](crash-points.md) | Kill a validator before each system call, because random kills miss the bad moments. |
 | [The first version's figures](first-version.md) | Every run of the first version, the bad ones too. |
 | [The figures up to 0.3.0](figures-until-0.3.md) | Three versions on separate machines and on one, with each kind of liar. |
 | [The figures of 0.4.0](figures-0.4.md) | Timings on one machine, run by run, and in turns with earlier versions. |
-| [0.4.0 on separate machines](separate-machines.md) | The questions that one machine could not answer, and every run. |
+| [Separate machines](separate-machines.md) | The questions that one machine could not answer, and every run. |
 | [Where the time goes](where-the-time-goes.md) | At full size the wait is two to three times the limit, and the largest loss comes before a request is in a block. |
 | [Long runs of the tests](past-test-runs.md) | Which seeds ran, what caught each weakened rule, and the first version's bugs. |
 | [The baseline](baseline.md) | Comparing with the first working commit showed that thread priorities had made things worse. |

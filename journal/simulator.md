@@ -91,3 +91,19 @@ The two settings are gone. [Endorsements](endorsements.md) and [lane tips](lane-
 | default | 1,040 | 1,251 | 1,755 |
 | `--lazy-endorsements --seconds 6` | 1,069 | 1,308 | 1,352 |
 | `--acknowledged-tips --seconds 6` | 1,253 | 1,452 | 3,145 |
+
+## Fresh seeds for release 0.5.0
+
+These ran at dfe9cccf under protocol 3, or across the raise to it. **None had a fork or a loss.** Four missed a bound on time, and each fits an open bug.
+
+| `sim --seeds` | Options | Passed | Missed |
+|---|---|---|---|
+| 974000000..974005000 | | 4,999 | 974004156: a lane with a backlog took over 5 s to commit something new ([O41](bugs/o41-backlog-after-an-outage.md)) |
+| 974020000..974021000 | `--epochs` | 1,000 | |
+| 974030000..974035000 | `--epochs --raise` | 5,000 | |
+| 974010000..974011100 and 974040000..974041000 | `--adversary` | 2,050 | 974010687, which ended its search of 50: a batch waited 2.2Δ ([CO32](bugs/co32-a-sudden-leader-lacks-acknowledgements.md)) |
+| 974050000..974050200 | `--validators 16` | 200 | |
+| 974060000..974060100 | `--validators 16 --epochs --raise` | 99 | 974060060: beside leaders that wait for the last moment, a lane took over 5 s ([C25](bugs/c25-slow-leaders-in-a-row.md), judged by its cast alone) |
+| 974070000..974070050 and 974071000..974071200 | `--validators 16 --adversary` | 200 | 974070002, which ended its search: a batch waited 2.8Δ (CO32) |
+
+The second range of the adversary was meant to cross the raise, and passed with `--epochs --raise`. But the search had always ignored those options. It now refuses them, and **the adversary has never played across an epoch's end.**
