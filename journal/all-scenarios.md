@@ -2,6 +2,170 @@
 
 CI runs the scenarios small, and without their limits on time. `.ci/all-scenarios` runs them whole. This is what it has shown so far.
 
+## Release 0.5.0
+
+These runs are of dfe9cccf, under protocol 3, with fresh seeds, on a virtual machine of 32 EPYC cores. **Of the 121 runs that `.ci/all-scenarios --list` names, 99 ran. 81 met all their limits the first time, and 18 did not.**
+None lost data, forked or gave a wrong answer. All 308 points of `crash-points` were reached and recovered, at idle priority.
+
+Not yet run: `silent-third-100`, `silent-leader-100`, `pause-leaders-100`, `restart-all-100`, `jitter-100`, `partition-100`, `partition-long-100`, `partition-mute-100`, `partition-firewall-100`, `old-disk-100`, `empty-disk-100`, `disk-full-100`, `snapshots-100`, `backfill-100`, `fast-clocks-100`, `reconfigure-100`, `loss-bursts-100`, `link-outages-100`, `mayhem-100`, `mixed-execution-100`, `liars-100`, `quayline-crash-100`.
+
+The machine was not idle, as the limits suppose. To save time, two to five runs shared 16 cores, while the check from outside used the other 16. Runs with 100 validators mostly shared all 32 cores with one other run.
+Compilers and simulators ran on the same cores at idle priority, where they take no core from a run, but do share its caches and its disk. The host took up to 4% of a run's time.
+
+*Load* says how busy the shared cores were on average, without the work at idle priority. After that come the seconds in which they were at least 90% busy, and the seconds of the whole run. Times are in ms.
+A star marks a run in which the emulator of packets fell behind, so that the network was worse than asked for.
+
+### What missed
+
+As far as time allowed, each miss was repeated once with its own seed, mostly on emptier cores. **A repeat that passes does not undo the miss.** The known issue is a judgement from the report, unless its page says more.
+
+| Run | Seed | Load | What it missed (limit) | Known issue |
+|---|---|---|---|---|
+| `execution-overload` | 3116431719 | 77% of 16; 43 of 146 | `matched_goodput` during five times: **5,794** (6,000) | [K17f](bugs/k17f-matched-overload.md) |
+| again | 3116431719 | 62% of 16; 16 of 148 | Nothing |  |
+| a fresh seed | 1800960254 | 36% of 16; 0 of 148 | Nothing |  |
+| `lines-overload` | 638606505 | 78% of 16; 49 of 170 | `matched_goodput` during twice: **6,610** (7,500). `matched_goodput` during afterwards: **5,414** (6,000) | [K17f](bugs/k17f-matched-overload.md) |
+| again | 638606505 | 65% of 16; 3 of 174 | Nothing |  |
+| `plain-overload` | 778135724 | 88% of 16; 46 of 82 | `certified_p99_ms` during five times: **3,344** (3,000) | [K17f](bugs/k17f-matched-overload.md) |
+| again | 778135724 | 74% of 16; 2 of 81 | `certified_p99_ms` during five times: **3,504** (3,000) | [K17f](bugs/k17f-matched-overload.md) |
+| `narrow-uplink` | 2754290798 | 68% of 16; 1 of 72 | `expired`: **421** (1) | [K17e](bugs/k17e-narrow-lines-pause-commits.md) |
+| again | 2754290798 | 73% of 16; 0 of 73 | `rival_fair_share`: **0.205** (0.25). `expired`: **1,054** (1) | [K17e](bugs/k17e-narrow-lines-pause-commits.md) |
+| `narrow-curve` | 3496102636 | 84% of 16; 97 of 161 | `goodput` during four times: **2,945** (3,150). `longest_commit_gap_ms`: **5,700** (5,000) | [K17e](bugs/k17e-narrow-lines-pause-commits.md), [K17h](bugs/k17h-rationing-outlasts-narrow-lines.md) |
+| again | 3496102636 | 65% of 16; 18 of 161 | Nothing |  |
+| `shrunk` | 250310576 | 84% of 16; 1 of 32 | `recovery_ms`: **5,512** (5,000) | [E10](bugs/e10-line-that-grows-again.md) |
+| again | 250310576 | 76% of 16; 4 of 32 | `recovery_ms`: **6,788** (5,000) | [E10](bugs/e10-line-that-grows-again.md) |
+| `bad-day` | 2388414577 | 76% of 16; 43 of 170 | `recovery_ms`: **7,599** (5,000). `worst_member_p99_ms` from 10 s until 3 s in each calm: **infinite** (2,000) | [E10](bugs/e10-line-that-grows-again.md), [K17h](bugs/k17h-rationing-outlasts-narrow-lines.md) |
+| again | 2388414577 | 64% of 16; 3 of 174 | `recovery_ms`: **6,170** (5,000) | [E10](bugs/e10-line-that-grows-again.md) |
+| `usurper` | 796288156 | 84% of 16; 16 of 66 | `worst_member_p99_ms`: **2,960** (2,500) | [K20](bugs/k20-slow-results.md) |
+| again | 796288156 | 79% of 16; 10 of 66 | Nothing. The p99 was 2,304 |  |
+| `costly` | 1665488840 | 71% of 16; 8 of 72 | `worst_member_p99_ms`: **2,912** (2,500) | [K20](bugs/k20-slow-results.md) |
+| again | 1665488840 | 72% of 16; 3 of 70 | Nothing. The p99 was 2,352 |  |
+| `large-forker` | 1098295465 | 83% of 16; 16 of 65 | `worst_member_p99_ms`: **2,544** (2,500) | [K20](bugs/k20-slow-results.md) |
+| again | 1098295465 | 80% of 16; 12 of 65 | Nothing. The p99 was 2,208 |  |
+| `worst` | 2488785378 | 90% of 16; 54 of 67 | `worst_member_p99_ms`: **2,976** (2,500) | [K20](bugs/k20-slow-results.md) |
+| again | 2488785378 | 79% of 16; 10 of 68 | `worst_member_p99_ms`: **3,744** (2,500) | [K20](bugs/k20-slow-results.md) |
+| `chatterer` | 1646864309 | 90% of 16; 54 of 66 | `worst_member_p99_ms`: **2,656** (2,500) | [K20](bugs/k20-slow-results.md) |
+| again | 1646864309 | 76% of 16; 2 of 66 | `worst_member_p99_ms`: **2,768** (2,500) | [K20](bugs/k20-slow-results.md) |
+| `liars-matched` | 1496690048 | 88% of 16; 58 of 75 | `worst_member_p99_ms`: **2,704** (2,500) | [K20](bugs/k20-slow-results.md) |
+| again | 1496690048 | 77% of 16; 12 of 74 | `worst_member_p99_ms`: **2,544** (2,500) | [K20](bugs/k20-slow-results.md) |
+| `backlog-heeding` | 1082726976 | 80% of 16; 28 of 98 | `worst_member_p99_ms` from 10 s after all slow until 2 s before a third slow: **infinite** (2,000) | [K17h](bugs/k17h-rationing-outlasts-narrow-lines.md) |
+| again | 1082726976 | 75% of 16; 0 of 98 | `worst_member_p99_ms` from 10 s after all slow until 2 s before a third slow: **infinite** (2,000) | [K17h](bugs/k17h-rationing-outlasts-narrow-lines.md) |
+| `narrow-uplink-heeding` | 3624433188 | 63% of 16; 5 of 70 | `throughput` during narrow: **4,953** (6,000). `worst_member_p99_ms` from 10 s after narrow: **infinite** (2,000) | [K17h](bugs/k17h-rationing-outlasts-narrow-lines.md) |
+| again | 3624433188 | 72% of 16; 3 of 70 | `throughput` during narrow: **5,070** (6,000). `worst_member_p99_ms` from 10 s after narrow: **infinite** (2,000) | [K17h](bugs/k17h-rationing-outlasts-narrow-lines.md) |
+| `liars-with-loss` | 1285864932 | 77% of 16; 15 of 67 | `worst_member_p99_ms`: **2,528** (2,500) | [K20](bugs/k20-slow-results.md) |
+| again | 1285864932 | 65% of 16; 0 of 66 | Nothing. The p99 was 1,896 |  |
+| `clearing-day` | 2166756077 | 88% of 16; 105 of 155 | `worst_member_p99_ms`: **infinite** (2,000). `worst_member_p99_ms` during settlement: **infinite** (2,000) | [C21](bugs/c21-hundred-recover-late.md) |
+| again | 2166756077 | 65% of 16; 16 of 134 | Nothing. The p99 was 1,472 |  |
+| `clearing-day-crash` | 3477719999 | 89% of 16; 106 of 155 | `worst_member_p99_ms`: **infinite** (2,000). `worst_member_p99_ms` during settlement: **infinite** (2,000) | [C21](bugs/c21-hundred-recover-late.md) |
+| again | 3477719999 | 62% of 16; 17 of 132 | `worst_member_p99_ms`: **3,104** (2,000). `worst_member_p99_ms` during settlement: **3,504** (2,000) | [C21](bugs/c21-hundred-recover-late.md) |
+
+- **K17h is new.** It is the worst of these: after narrow lines have recovered, members with a patience turn most of their work back for another 20 s. An infinite p99 in this table means that over 1% of a member's work was turned back.
+- **The liars' misses** come from a few slow seconds, mostly in the first ten. Everything was certified in all of them, also beside `costly`.
+- **Both clearing days** first ran side by side with a third run, which filled the cores during the settlement. The nets then took 80 s to settle, and 53 and 57 s in the repeats. In the repeat of `clearing-day-crash` the slow seconds
+  are the five in which the killed validators start again and catch up, and the cores were full then too.
+
+### The overloads
+
+The figures are settled trades a second, and the p99 of what was certified. One in bold misses its limit. A seed that appears twice is a repeat.
+
+| Run | Seed | Turned back at the usual load | Usual | Twice | Five times | Afterwards |
+|---|---|---|---|---|---|---|
+| `execution-overload` | 3116431719 | 0.0% | 6,345; 2,416 | 6,067; 2,512 | **5,794**; 2,464 | 6,475; 1,448 |
+| `execution-overload` | 3116431719 | 0.4% | 6,137; 2,784 | 6,312; 2,240 | 6,313; 2,160 | 6,879; 912 |
+| `execution-overload` | 1800960254 | 2.8% | 5,908; 3,392 | 6,629; 2,288 | 6,514; 2,080 | 6,839; 932 |
+| `lines-overload` | 638606505 | 8.9% | 5,191; 6,400 | **6,610**; 3,472 | 8,336; 3,520 | **5,414**; 4,000 |
+| `lines-overload` | 638606505 | 8.4% | 5,442; 5,184 | 9,161; 4,448 | 8,994; 3,216 | 6,065; 2,800 |
+
+### What passed
+
+The p99 is the worst member's over the whole run, outages included, and most limits apply only to a part of the run. The recovery is the slowest, or the slowest healing where the scenario limits that.
+
+| Run | Seed | Load | p99 | Recovery |
+|---|---|---|---|---|
+| `crash-third` | 1908071621 | 80% of 16; 0 of 45 | 1,432 | 1,449 |
+| `silent-third` | 417638348 | 77% of 16; 0 of 45 | 2,048 | 2,188 |
+| `silent-leader` | 3696111105 | 91% of 16; 37 of 45 | 1,312 | 1,266 |
+| `pause-leaders` | 1510041161 | 84% of 16; 33 of 66 | 1,744 | 2,030 |
+| `restart-all` | 2065377439 | 88% of 16; 39 of 65 | 5,184 | 3,636 |
+| `jitter` | 2591701750 | 89% of 16; 39 of 65 | 1,272 |  |
+| `partition` | 4267182993 | 88% of 16; 56 of 98 | infinite | 2,859 |
+| `partition-long` | 265892610 | 89% of 16; 212 of 338 | infinite | 2,888 |
+| `partition-mute` | 3175305712 | 86% of 16; 31 of 68 | infinite | 3,599 |
+| `partition-firewall` | 2617787882 | 89% of 16; 47 of 75 | infinite | 3,123 |
+| `old-disk` | 1166933078 | 90% of 16; 43 of 65 | 3,968 | 3,292 |
+| `empty-disk` | 3267140274 | 93% of 16; 65 of 75 | 4,544 | 3,889 |
+| `disk-full` | 1533099703 | 92% of 16; 55 of 65 | infinite | 2,584 |
+| `snapshots` | 712775727 | 91% of 16; 73 of 105 | 3,744 | 3,058 |
+| `backfill` | 764950305 | 90% of 16; 75 of 114 | 2,848 | 2,763 |
+| `fast-clocks` | 1433679629 | 83% of 16; 11 of 35 | 1,144 | 995 |
+| `reconfigure` | 2267935139 | 79% of 16; 14 of 66 | 1,928 |  |
+| `loss-bursts` | 1429025596 | 83% of 16; 19 of 56 | 1,136 | 928 |
+| `link-outages` | 498374780 | 89% of 16; 46 of 68 | 1,320 | 1,023 |
+| `mayhem` | 3412896472 | 87% of 16; 73 of 126 | infinite | 3,014 |
+| `mixed-execution` | 1042221028 | 84% of 16; 62 of 126 | infinite | 3,312 |
+| `liars` | 1852868452 | 90% of 16; 51 of 66 | 1,968 |  |
+| `lose-a-third` | 1820852680 | 54% of 16; 0 of 38 | 1,744 | 1,861 |
+| `smoke` | 1062580569 | 39% of 16; 0 of 13 | 2,320 | 1,677 |
+| `upgrade` | 3854829939 | 78% of 16; 29 of 94 | 1,392 |  |
+| `power-loss` | 447070990 | 34% of 16; 0 of 122 | 7,360 | 3,352 |
+| `rejoin` | 1289617088 | 78% of 16; 42 of 191 | 1,304 | 1,156 |
+| `burst` | 1243848429 | 88% of 16; 39 of 78 | 1,752 |  |
+| `overload` | 1812589011 | 89% of 16; 47 of 76 | infinite | 957 |
+| `matched-overload` | 673005131 | 59% of 16; 0 of 94 | infinite | 716 |
+| `heedless-overload` | 3778963590 | 75% of 16; 27 of 114 | infinite | 3,502 |
+| `crash-overload` | 1299966685 | 75% of 16; 23 of 104 | infinite | 1,967 |
+| `backlog` | 2502938397 | 91% of 16; 73 of 99 | infinite | 1,647 |
+| `mass-expiry` | 2263951521 | 66% of 16; 1 of 91 | 888 |  |
+| `detour` | 3198423264 | 68% of 16; 0 of 105 | 1,096 | 683 |
+| `narrow-one-uplink` | 995127836 | 85% of 16; 21 of 57 | 2,416 | 1,035 |
+| `loss-50` | 3835241436 | 78% of 16; 4 of 26 | 5,248 | 3,053 |
+| `loss-50-half` | 3152648779 | 72% of 16; 2 of 25 | infinite | 4,581 |
+| `loss-twice` | 2196080067 | 62% of 16; 1 of 33 | infinite | 3,937 |
+| `pause-address` | 746767025 | 71% of 16; 2 of 25 | 7,296 | 2,643 |
+| `closing-burst` | 3628653174 | 71% of 16; 1 of 40 | 2,224 |  |
+| `huge-restart` | 2301066035 | 70% of 16; 4 of 310 | infinite | 5,242 |
+| `large-join` | 1217641384 | 72% of 16; 29 of 158 | 1,208 | 984 |
+| `long-absence` | 1957032318 | 60% of 16; 5 of 508 | 1,344 | 1,109 |
+| `liars-long` | 1256836665 | 74% of 16; 48 of 598 | 1,784 |  |
+| `misleader` | 1640027450 | 35% of 16; 0 of 62 | 2,656 |  |
+| `eraser` | 1766628737 | 39% of 16; 1 of 71 | 11,456 | 994 |
+| `bender-restarts` | 3357570250 | 73% of 16; 2 of 61 | 3,232 | 1,554 |
+| `lying-servers` | 3288312615 | 79% of 16; 1 of 101 | 776 | 750 |
+| `equivocator` | 305716600 | 83% of 16; 16 of 65 | 2,400 |  |
+| `double-voter` | 1427571527 | 83% of 16; 16 of 65 | 2,040 |  |
+| `mute-leader` | 2770047171 | 84% of 16; 16 of 65 | 1,440 |  |
+| `last-moment-leader` | 2031048843 | 84% of 16; 17 of 65 | 2,240 |  |
+| `censor` | 1731311915 | 83% of 16; 18 of 66 | 2,320 |  |
+| `withholder` | 495581456 | 83% of 16; 18 of 65 | 2,008 |  |
+| `lane-forker` | 2878579711 | 83% of 16; 18 of 65 | 2,112 |  |
+| `bad-signer` | 177822012 | 82% of 16; 17 of 65 | 1,992 |  |
+| `false-certifier` | 3331875624 | 85% of 16; 35 of 65 | 1,952 |  |
+| `false-root` | 3150662889 | 85% of 16; 35 of 65 | 1,760 |  |
+| `flooder` | 2708288536 | 92% of 16; 55 of 66 | 2,224 |  |
+| `time-bomb` | 2319853078 | 85% of 16; 35 of 65 | 2,336 |  |
+| `phantom` | 1468586045 | 85% of 16; 35 of 65 | 2,192 |  |
+| `junk` | 1272449627 | 84% of 16; 16 of 65 | 1,864 |  |
+| `client-liar` | 3256057927 | 84% of 16; 16 of 65 | 2,496 |  |
+| `sitter` | 1328540449 | 84% of 16; 17 of 65 | 2,464 |  |
+| `copier` | 3586715894 | 84% of 16; 17 of 65 | 1,088 |  |
+| `concealer` | 238043279 | 85% of 16; 17 of 65 | 1,968 |  |
+| `bender` | 1144437522 | 85% of 16; 17 of 65 | 2,256 |  |
+| `link-abuser` | 4258002777 | 90% of 16; 54 of 67 | 1,936 |  |
+| `costly-gang` \* | 2246835601 | 74% of 16; 11 of 70 | 2,432 |  |
+| `mayhem-matched` | 2094839111 | 90% of 16; 112 of 136 | 6,144 | 3,075 |
+| `snapshots-matched` | 3792219997 | 87% of 16; 72 of 116 | 3,856 | 3,332 |
+| `client-liar-matched` | 2194491488 | 88% of 16; 57 of 75 | 1,808 |  |
+| `overload-heeding` | 2250412897 | 78% of 16; 12 of 76 | infinite | 931 |
+| `disk-full-heeding` | 1409717986 | 84% of 16; 25 of 66 | infinite | 2,082 |
+| `narrow-one-uplink-heeding` | 4186019668 | 63% of 16; 5 of 59 | 2,288 | 986 |
+| `crash-third-with-loss` | 311977953 | 83% of 16; 14 of 47 | 1,712 | 1,401 |
+| `partition-with-loss` | 3926115349 | 84% of 16; 29 of 96 | infinite | 3,318 |
+| `disk-full-with-loss` | 1792692738 | 79% of 16; 15 of 66 | infinite | 2,273 |
+| `crash-third-100` | 2669192307 | 63% of 16; 4 of 48 | 2,144 | 1,498 |
+
+`liars-long` had 3,344 in its first 20 s, 2.6 `slow_seconds`, and 1,568 for members with an honest home. The worst second of `lose-a-third` took 1,896. A validator answered again after 4,841 in `huge-restart`, 16,823 in `long-absence`
+and 19,671 in `large-join`. In `huge-restart` members turned back 3.6%, which no limit forbids. Two fifths of that was in half a minute well before the restart, and we have not traced it.
+
 ## A limit on recovery for three more
 
 `mayhem`, `mixed-execution` and `power-loss` passed with recoveries of up to 22 s, since they set no limit. They now expect `healing_ms` below 5,000. `recovery_ms` would not do for the first two, since it counts

@@ -202,6 +202,7 @@ The table has the worst first. The number in an id only counts, and its letter s
 | [K25](k25-stall-that-is-not-seen.md) | A result still waits behind expiries that more than f validators state, but no quorum |
 | [K22](k22-slowest-member-after-a-restart.md) | After a second restart of all, the slowest member waits over 5 s for its first commit |
 | [O41](o41-backlog-after-an-outage.md) | After an outage, a lane can take over 5 s to commit something new |
+| [O48](o48-an-open-request-holds-back-an-offer.md) | After a stall, a client waits 5 s for a mute primary before it offers its envelope again |
 | [O22](o22-slow-return-of-a-bare-quorum.md) | A bare quorum took over 5 s to commit again after power cuts |
 | [E3 = O9](e3-slow-after-loss.md) | After a spell of heavy loss, or of a line that carried next to nothing, the links stayed slow for up to 8 s |
 | [E8](e8-new-port.md) | When NATs gave the links new ports, nothing committed for 7 s |
@@ -232,6 +233,7 @@ The table has the worst first. The number in an id only counts, and its letter s
 | [K17e](k17e-narrow-lines-pause-commits.md) | On narrow lines commits pause, and envelopes that were taken expire |
 | [K17f](k17f-matched-overload.md) | At twice the matched rate, little over half as many trades settle |
 | [K17g](k17g-cold-start-refuses.md) | A cold network refuses work in its first second |
+| [K17h](k17h-rationing-outlasts-narrow-lines.md) | Members go on turning work back for 20 s after narrow lines are whole again |
 | [C8](c8-reflected-gaps.md) | Gaps in liars' lanes made honest validators flood each other |
 | [C36](c36-gap-closed-by-another-fork.md) | A liar's gap counted as closed if another fork of its lane was as long |
 | [C37](c37-forks-at-the-end-of-a-run.md) | With each small fork at the end of its lane, a liar had one honest validator send another the whole lane |

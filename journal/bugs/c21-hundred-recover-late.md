@@ -99,6 +99,10 @@ The expected failure plays this with sixteen simulated validators on full cores.
 
 Since then the replay has been cut to the last delta, and handshakes are no longer repeated. [The journal](../recovery-at-speed.md#a-restart-of-all) has the figures.
 
+## With release 0.5.0
+
+[The scenarios](../all-scenarios.md#release-050) show the same want of cores in `clearing-day` and `clearing-day-crash`. On full cores results took over 3 s while the nets settled, or while a third caught up, and members turned up to 2.4% back.
+
 ## Known issue
 
 If validators have no cores to spare, as when 100 share one machine, commits can take over 5 s to resume after an outage. A restart of all on 32 quiet cores now takes 3.6 to 4.1 s, but a busy host has added a second.

@@ -10,6 +10,8 @@ that propose at the last moment, 6.3 s if those also sit on envelopes, and 7.5 s
 
 **Fix.** [Deputies](../deputies.md) mend it for the dead. For slow leaders, [terms](../terms.md) and [overlapping views](../overlapping-views.md) were tried, and lost. [The roster](../roster.md) turns their lasting delay into one burst. [Trials and outpacing](../one-lead.md#trials) shorten a member's search for an honest lead.
 
+With [release 0.5.0](../all-scenarios.md#release-050), some kinds in `liars` miss its limit of 2.5 s in some runs. The run lasts only a minute, so one burst decides its p99.
+
 **Tests.** Two `forecast-` runs in `.ci/seeds`, which are as short as that burst, are expected to fail. So are `a_congestion_makes_no_batch_wait_longer`, and
 `a_payment_that_builds_an_accounts_first_tree_allocates_no_more_than_its_work_pays_for`, for two ways in which liars and their members slow the others.
 
