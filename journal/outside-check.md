@@ -1,6 +1,81 @@
 # The check from outside
 
-[The check](../tests/outside/README.md) has been run thirteen times. This page has the last six runs, and [the earlier ones](#the-earlier-runs) in brief.
+[The check](../tests/outside/README.md) has been run fourteen times. This page has the last seven runs, and [the earlier ones](#the-earlier-runs) in brief.
+
+## The fourteenth run
+
+**It is complete, and not clean: two runs broke the 5 s of P4, and one planted fault went unnoticed.** No receipt moved, nothing was lost, and no certified answer was false.
+Somebody who wrote none of the code ran it on the release build of dfe9cccf, which is release 0.5.0, with a fresh seed. It took 56 minutes on 16 EPYC cores, four for each run.
+Compilers and simulators of the idle class shared those cores, so the judge's `busy` overstates what the validators used.
+
+| Seed | Runs | Clean | Broke a rule | Inconclusive | Requests | Envelopes | Transactions replayed | Faults |
+|---|---|---|---|---|---|---|---|---|
+| 915172368 | 98 | 96 | **2** | 0 | 7,080,229 | 1,371,229 | 10,490,989 | 8,406 |
+
+These are first verdicts. All four controls were caught, and so were 128 of 129 planted faults. Among the clean runs the slowest call took 4.9 s, in `witness -n 10`.
+
+| Run | Seed | Result | Cause |
+|---|---|---|---|
+| `healing_epoch -n 7` | 915172380 | Three calls took **5.0 to 5.4 s** | [E10](bugs/e10-line-that-grows-again.md), after packet loss |
+| `lost_qc --churn` | 915172400 | One call took **5.2 s** | [O48](bugs/o48-an-open-request-holds-back-an-offer.md), a new bug in the client |
+| The plants in `suspensions --churn` | 915172430 | One of three was missed, so that control is **inconclusive** | A fault of the plant |
+| `weather -n 7`, three more times | 492793460 | Five calls took **up to 5.4 s** in the first. The others were clean, with 4.8 s each | E10, after packet loss |
+| `--validators 100` | 638865387 | Clean | |
+
+### The runs that were not clean
+
+**`healing_epoch -n 7`.** Packets were lost for one second, in which an epoch ended. Blocks went on, but for 5.5 s afterwards validators refused work because "the lines between validators are full".
+The record has each link's rate. It fell to between 9 and 21 kB/s at all seven, rose by about a third each second, and jumped only 4.5 to 6 s after the loss. The refusals ended as it jumped.
+That is shown. We infer that the loss passed for a small line, so that the rate rose gently as E10 describes, and did not double.
+
+**`weather -n 7`** was asked to be clean three times with `--seed 492793450`, and was not. The three ran side by side, on four cores each. In the first, the late calls began as 8 s of loss ended, on cores that were 55% busy.
+The same refusals lasted 5 to 6 s, but here the rates of the two validators that were sampled then had passed 140 kB/s within 2 s, and none was reported as slow after that. Blocks held 103, 187, 501 and 626 envelopes in successive seconds.
+So the links' rate does not explain this one. By reading, `room_on_lines` allows twice the recent results while any is overdue, which fits those figures. We have not shown that.
+
+**`lost_qc --churn`.** The chain had stood still for 3.7 s, and nobody heard the member's home, which still took envelopes. The cores were 39% busy. Two envelopes committed only a second after that home was heard again, in one block with twelve other old ones.
+For half a second after the stall, the other three refused such envelopes with `expiry_too_far`. If f+1 do so while the request to the primary is still open, the client offers the envelope to nobody until that request returns, after 5 s.
+A transcript of the client's policy shows that. The record has no requests of the SDK, so that it happened to these two is inferred.
+
+A schedule of four such stalls repeated it with real validators, at the idle priority. These are the slowest calls, counted from the quorum's return:
+
+| Horizon, and the envelopes' lifetime | Seed 1 | Seed 2 |
+|---|---|---|
+| 12 s and 9 s | **5.9 s** | **5.4 s** |
+| 40 s and 30 s, so that none is refused | 4.2 s | 3.6 s |
+
+**The plant** takes the results away from the calls of the six members whom the governors keep suspending. Only three of their 29 calls had a sound quorum for 5 s, and the judge excused all three, because their payers were stopped meanwhile.
+So the plant could change no verdict. With the results of all members' calls taken from the same record, the rule objects 128 times. The plant is unchanged, and can miss again.
+
+### 100 validators, and 19 on full cores
+
+`crowd -n 100` was clean after 220 s on 32 cores, which were 58% busy. It made 122,805 requests and 237 faults, and replayed 97,592 transactions. The slowest call with a sound quorum took 2.6 s. That is one run, at 1,000 transactions a second and without liars.
+The final audits used to share the checker's one core, which probably explains the earlier try that had no verdict after 420 s. They now run on the validators' cores. No rule has changed.
+
+The pauses of `crowd -n 19` come again when other programs take its cores. The check gives so many validators a lower priority, so a compiler or a busy loop leaves them next to nothing. These runs had the seed 70123 and four cores:
+
+| Beside | Verdict | Longest wait for a new result | Taken, and never committed |
+|---|---|---|---|
+| Only programs of the idle class | Clean | 2.0 s | None |
+| Eight busy loops throughout | P4 and P5 | **52.7 s** | 1,817 answers of `pending` |
+| Eighteen busy loops for 80 s | P3, P4 and P5, all on time or progress | **79.8 s,** from 1.7 s after they began until 1.5 s after they ended | 286 answers of `pending` |
+
+Links went down some thousands of times in both. No answer was wrong, and every validator recovered by itself. That is [C21](bugs/c21-hundred-recover-late.md) and [U15](bugs/u15-no-proof-on-few-cores.md). The earlier run's record is gone, so that it had the same cause is inferred.
+
+### What the newest rules would miss
+
+[The list](../tests/outside/PROMISES.md#added-in-release-050) has 38 more promises. The same tester read `patience.py`, `statements.py` and `shares.py`, and planted further faults in this run's records.
+They catch a payment that ran although it was turned back, a changed order, a false result, a false balance and a forged share. They miss the following, and are unchanged.
+
+| Missed | How we know | In this run's record |
+|---|---|---|
+| A call that is turned back too early or too late | Planted | All 6,329 came 0 to 0.44 s after the longer limit. So **`overload_patience` turned nothing back,** and this run did not test it. We have not traced why |
+| A sender that pays another amount or account | Read | All 16,351 rows were as asked |
+| An old close, if no `--at` is given | Planted | 37 of 46 were the latest. The other nine were of the close before, and were asked for before the check had seen the latest one certified |
+| A `verify` or a renewal that never answers. No renewal need happen either | Planted | All 91 statements verified |
+| A statement of a height beyond the chain | Planted | None was |
+| A share that is listed for over 5 s | Read | The oldest was 1.3 s old |
+
+A sender's call that hangs ends the run as inconclusive, and not as a violation.
 
 ## The thirteenth run
 
@@ -202,7 +277,7 @@ We have not proved that it would not happen with more cores.
 
 On 0.5.0 the check runs any schedule among more than 12, and six of its usual runs have 16 validators. With the seed 70123, on five idle cores each, five were clean. In `restarts` a block was pruned before the checker had read it, so it now reads sooner at that size.
 `crowd -n 100` was stopped after 420 s, without a verdict. `crowd -n 19` ran twice on four cores. Beside compilers, with those cores full, links flapped, commits paused for 20 and 29 s, envelopes that had been taken did not commit, and the epoch did not end.
-No answer was wrong. That fits [C21](bugs/c21-hundred-recover-late.md), but is not traced. On a lighter machine and a later build the same seed was clean.
+No answer was wrong. On a lighter machine and a later build the same seed was clean. [The fourteenth run](#100-validators-and-19-on-full-cores) has followed up both.
 
 ## Not tried
 
