@@ -181,6 +181,7 @@ All other decisions follow, by subject. [The bugs](bugs/README.md) have an index
 | [The first version's figures](first-version.md) | Every run of the first version, the bad ones too. |
 | [The figures up to 0.3.0](figures-until-0.3.md) | Three versions on separate machines and on one, with each kind of liar. |
 | [The figures of 0.4.0](figures-0.4.md) | Timings on one machine, run by run, and in turns with earlier versions. |
+| [The figures of 0.5.0](figures-0.5.md) | The same for this release, and the figures that the manual gave before it. |
 | [Separate machines](separate-machines.md) | The questions that one machine could not answer, and every run. |
 | [Where the time goes](where-the-time-goes.md) | At full size the wait is two to three times the limit, and the largest loss comes before a request is in a block. |
 | [Long runs of the tests](past-test-runs.md) | Which seeds ran, what caught each weakened rule, and the first version's bugs. |
