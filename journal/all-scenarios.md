@@ -4,10 +4,10 @@ CI runs the scenarios small, and without their limits on time. `.ci/all-scenario
 
 ## Release 0.5.0
 
-These runs are of dfe9cccf, under protocol 3, with fresh seeds, on a virtual machine of 32 EPYC cores. **Of the 121 runs that `.ci/all-scenarios --list` names, 99 ran. 81 met all their limits the first time, and 18 did not.**
+These runs are of dfe9cccf, under protocol 3, with fresh seeds, on a virtual machine of 32 EPYC cores. **Of the 121 runs that `.ci/all-scenarios --list` names, 119 ran. 93 met all their limits the first time, and 26 did not.**
 None lost data, forked or gave a wrong answer. All 308 points of `crash-points` were reached and recovered, at idle priority.
 
-Not yet run: `silent-third-100`, `silent-leader-100`, `pause-leaders-100`, `restart-all-100`, `jitter-100`, `partition-100`, `partition-long-100`, `partition-mute-100`, `partition-firewall-100`, `old-disk-100`, `empty-disk-100`, `disk-full-100`, `snapshots-100`, `backfill-100`, `fast-clocks-100`, `reconfigure-100`, `loss-bursts-100`, `link-outages-100`, `mayhem-100`, `mixed-execution-100`, `liars-100`, `quayline-crash-100`.
+Not yet run: `mixed-execution-100`, `quayline-crash-100`.
 
 The machine was not idle, as the limits suppose. To save time, two to five runs shared 16 cores, while the check from outside used the other 16. Runs with 100 validators mostly shared all 32 cores with one other run.
 Compilers and simulators ran on the same cores at idle priority, where they take no core from a run, but do share its caches and its disk. The host took up to 4% of a run's time.
@@ -24,8 +24,11 @@ As far as time allowed, each miss was repeated once with its own seed, mostly on
 | `execution-overload` | 3116431719 | 77% of 16; 43 of 146 | `matched_goodput` during five times: **5,794** (6,000) | [K17f](bugs/k17f-matched-overload.md) |
 | again | 3116431719 | 62% of 16; 16 of 148 | Nothing |  |
 | a fresh seed | 1800960254 | 36% of 16; 0 of 148 | Nothing |  |
+| a fresh seed | 1002632879 | 56% of 32; 5 of 146 | Nothing |  |
 | `lines-overload` | 638606505 | 78% of 16; 49 of 170 | `matched_goodput` during twice: **6,610** (7,500). `matched_goodput` during afterwards: **5,414** (6,000) | [K17f](bugs/k17f-matched-overload.md) |
 | again | 638606505 | 65% of 16; 3 of 174 | Nothing |  |
+| a fresh seed | 3665447805 | 57% of 32; 9 of 176 | Nothing |  |
+| a fresh seed | 1746294320 | 61% of 32; 14 of 169 | `matched_goodput` during twice: **5,832** (7,500). `matched_goodput` during five times: **7,415** (7,500) | [K17f](bugs/k17f-matched-overload.md) |
 | `plain-overload` | 778135724 | 88% of 16; 46 of 82 | `certified_p99_ms` during five times: **3,344** (3,000) | [K17f](bugs/k17f-matched-overload.md) |
 | again | 778135724 | 74% of 16; 2 of 81 | `certified_p99_ms` during five times: **3,504** (3,000) | [K17f](bugs/k17f-matched-overload.md) |
 | `narrow-uplink` | 2754290798 | 68% of 16; 1 of 72 | `expired`: **421** (1) | [K17e](bugs/k17e-narrow-lines-pause-commits.md) |
@@ -58,6 +61,16 @@ As far as time allowed, each miss was repeated once with its own seed, mostly on
 | again | 2166756077 | 65% of 16; 16 of 134 | Nothing. The p99 was 1,472 |  |
 | `clearing-day-crash` | 3477719999 | 89% of 16; 106 of 155 | `worst_member_p99_ms`: **infinite** (2,000). `worst_member_p99_ms` during settlement: **infinite** (2,000) | [C21](bugs/c21-hundred-recover-late.md) |
 | again | 3477719999 | 62% of 16; 17 of 132 | `worst_member_p99_ms`: **3,104** (2,000). `worst_member_p99_ms` during settlement: **3,504** (2,000) | [C21](bugs/c21-hundred-recover-late.md) |
+| `partition-long-100` | 1381201963 | 78% of 32; 85 of 336 | `recovery_ms`: **5,042** (5,000). `worst_member_p99_ms` from 10 s after partition: **infinite** (2,000) | [C21](bugs/c21-hundred-recover-late.md) |
+| `partition-firewall-100` \* | 866386475 | 80% of 32; 24 of 75 | `recovery_ms`: **7,900** (5,000). `worst_member_p99_ms` from 10 s after one way: **3,040** (2,000). The checker reported P4 | [C21](bugs/c21-hundred-recover-late.md) |
+| `disk-full-100` | 1782152723 | 75% of 32; 12 of 77 | `recovery_ms`: **10,479** (5,000). `worst_member_p99_ms` from 10 s after all full: **3,936** (2,000) | [F12](bugs/f12-disks-freed-one-by-one.md) |
+| `snapshots-100` | 680859925 | 61% of 32; 9 of 109 | `answer_again_ms`: **17,696** (15,000) | [C21](bugs/c21-hundred-recover-late.md) |
+| `backfill-100` | 2081481477 | 74% of 32; 14 of 119 | `answer_again_ms`: **18,721** (15,000) | [C21](bugs/c21-hundred-recover-late.md) |
+| `loss-bursts-100` | 509360283 | 85% of 32; 38 of 58 | `worst_10s_p99_ms`: **2,000** (2,000) | [C21](bugs/c21-hundred-recover-late.md) |
+| again | 509360283 | 86% of 32; 46 of 61 | Nothing. The p99 was 1,904 |  |
+| `link-outages-100` | 2310079024 | 77% of 32; 38 of 69 | `worst_member_p99_ms` until 2 s before several links: **2,112** (2,000) | [C21](bugs/c21-hundred-recover-late.md) |
+| `liars-100` | 3424125897 | 79% of 32; 18 of 70 | `worst_member_p99_ms`: **3,984** (2,500) | [K20](bugs/k20-slow-results.md) |
+| again | 3424125897 | 79% of 32; 46 of 67 | `worst_member_p99_ms`: **3,024** (2,500) | [K20](bugs/k20-slow-results.md) |
 
 - **K17h is new.** It is the worst of these: after narrow lines have recovered, members with a patience turn most of their work back for another 20 s. An infinite p99 in this table means that over 1% of a member's work was turned back.
 - **The liars' misses** come from a few slow seconds, mostly in the first ten. Everything was certified in all of them, also beside `costly`.
@@ -73,8 +86,11 @@ The figures are settled trades a second, and the p99 of what was certified. One 
 | `execution-overload` | 3116431719 | 0.0% | 6,345; 2,416 | 6,067; 2,512 | **5,794**; 2,464 | 6,475; 1,448 |
 | `execution-overload` | 3116431719 | 0.4% | 6,137; 2,784 | 6,312; 2,240 | 6,313; 2,160 | 6,879; 912 |
 | `execution-overload` | 1800960254 | 2.8% | 5,908; 3,392 | 6,629; 2,288 | 6,514; 2,080 | 6,839; 932 |
+| `execution-overload` | 1002632879 | 2.2% | 5,972; 3,232 | 6,395; 2,272 | 6,294; 2,368 | 6,700; 1,408 |
 | `lines-overload` | 638606505 | 8.9% | 5,191; 6,400 | **6,610**; 3,472 | 8,336; 3,520 | **5,414**; 4,000 |
 | `lines-overload` | 638606505 | 8.4% | 5,442; 5,184 | 9,161; 4,448 | 8,994; 3,216 | 6,065; 2,800 |
+| `lines-overload` | 3665447805 | 8.4% | 5,432; 6,048 | 9,724; 3,376 | 9,254; 3,376 | 6,089; 3,280 |
+| `lines-overload` | 1746294320 | 21.4% | 4,412; 6,144 | **5,832**; 4,544 | **7,415**; 4,896 | 6,006; 5,184 |
 
 ### What passed
 
@@ -162,6 +178,18 @@ The p99 is the worst member's over the whole run, outages included, and most lim
 | `partition-with-loss` | 3926115349 | 84% of 16; 29 of 96 | infinite | 3,318 |
 | `disk-full-with-loss` | 1792692738 | 79% of 16; 15 of 66 | infinite | 2,273 |
 | `crash-third-100` | 2669192307 | 63% of 16; 4 of 48 | 2,144 | 1,498 |
+| `silent-third-100` | 3779617457 | 71% of 32; 6 of 52 | 2,112 | 2,181 |
+| `silent-leader-100` | 4083865042 | 79% of 32; 13 of 47 | 1,424 | 1,135 |
+| `pause-leaders-100` | 1373333712 | 79% of 32; 17 of 68 | 2,016 | 1,534 |
+| `restart-all-100` | 313394931 | 56% of 32; 2 of 68 | 5,440 | 3,872 |
+| `jitter-100` | 3048647409 | 77% of 32; 13 of 69 | 1,672 |  |
+| `partition-100` | 2815202170 | 83% of 32; 36 of 98 | infinite | 4,642 |
+| `partition-mute-100` | 3920185341 | 80% of 32; 24 of 73 | infinite | 3,671 |
+| `old-disk-100` | 2002648813 | 57% of 32; 3 of 68 | 4,224 | 2,928 |
+| `empty-disk-100` | 185791940 | 55% of 32; 5 of 79 | 4,192 | 2,893 |
+| `fast-clocks-100` | 568515014 | 77% of 32; 2 of 38 | 1,912 | 1,144 |
+| `reconfigure-100` | 3900819958 | 77% of 32; 18 of 69 | 2,576 |  |
+| `mayhem-100` | 926266460 | 56% of 32; 5 of 147 | infinite | 2,865 |
 
 `liars-long` had 3,344 in its first 20 s, 2.6 `slow_seconds`, and 1,568 for members with an honest home. The worst second of `lose-a-third` took 1,896. A validator answered again after 4,841 in `huge-restart`, 16,823 in `long-absence`
 and 19,671 in `large-join`. In `huge-restart` members turned back 3.6%, which no limit forbids. Two fifths of that was in half a minute well before the restart, and we have not traced it.

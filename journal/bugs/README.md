@@ -259,6 +259,7 @@ The table has the worst first. The number in an id only counts, and its letter s
 | [F1](f1-builds-beside-tests.md) | A build replaced the lab while CI's scenarios ran from it |
 | [F2](f2-what-failed.md) | A failed run of CI did not say what had failed |
 | [F4](f4-tests-that-failed-by-chance.md) | Tests failed by chance |
+| [F12](f12-disks-freed-one-by-one.md) | The lab frees a hundred full disks one after another, and counts that time as recovery |
 | [R56](r56-statements-by-chance.md) | The length of Python's proof of an expiry was a matter of chance, and a test failed by it |
 | [F5](f5-absence-beyond-the-promise.md) | The simulator's long absences let envelopes expire in a few seeds |
 | [E11](e11-fuzzer-by-chance.md) | The fuzzer of handshakes did not play the same cases in each run |
