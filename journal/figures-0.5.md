@@ -6,7 +6,7 @@ and [on shared cores](all-scenarios.md#release-050). The new commit is dfe9cccf.
     cargo build --release --locked -p tallyrun -p tallyrun-lab
     target/release/tallyrun-lab run scenarios/NAME.toml --out DIR OPTIONS
 
-Each comparison had a new virtual machine of 32 AMD EPYC cores and 128 GiB, of which 80 to 112 GiB were written after the build. We read the model only on the first: family 25, model 1, without IFMA.
+Each comparison had a new virtual machine of 32 AMD EPYC cores and 128 GiB, of which 80 to 112 GiB were written after the build, and 32 for `lose-a-third`. We read the model only on the first: family 25, model 1, without IFMA.
 
 Times are in ms, and a miss is in bold. *p99* is the worst member's. *CPU* is the busiest validator's µs for each transaction, and *cores* is the sum of a validator's `cores_by_use`. *Held* is how many seconds, over all cores,
 the host kept the machine waiting. *Evicted* counts the views in which the logs say that a leader was evicted. Nobody lied, so all of those were honest.
@@ -49,6 +49,45 @@ In the third round a validator's thousandths of a core went from 90 to 96 for or
 | | 3980404844 | 1,144 | 904 | 40.0 | 0 | 0 |
 | | 4276504094 | 1,152 | 908 | 39.8 | 0 | 0 |
 
+## High rates against 0.4.1
+
+These are runs of `peak --seconds 60`, each checked to its end. At dfe9cccf that scenario turns `large_blocks` on and raises `admission.max_lag_work`, which it did not at dc3af2a9.
+The rounds were held for 1.0, 207 and 15 s at dc3af2a9, and for 1.6, 30 and 18 s at dfe9cccf. The checks take minutes, so the two higher rates did not run three times.
+
+| Options | Commit | Round | Seed | p99 | Median | CPU | Cores | Certified |
+|---|---|---|---|---|---|---|---|---|
+| `--matched --rate 300000` | dc3af2a9 | 1 | 1982223072 | 1,528 | 684 | 7.62 | 3.82 | All |
+| | | 2 | 3586782008 | **2,384** | 792 | 7.74 | 3.91 | All |
+| | | 3 | 142473843 | 1,464 | 740 | 7.06 | 3.54 | All |
+| | dfe9cccf | 1 | 425423330 | 1,112 | 676 | 5.07 | 2.47 | All |
+| | | 2 | 2785811608 | 1,088 | 688 | 5.40 | 2.64 | All |
+| | | 3 | 2940596346 | 1,216 | 712 | 5.49 | 2.67 | All |
+| `--matched --rate 600000` | dc3af2a9 | 3 | 797555834 | **infinite** | 4,992 | 5.93 | 4.94 | **50,353,115** of 60,948,324 |
+| | dfe9cccf | 1 | 2656255113 | **infinite** | 1,776 | 5.14 | 4.61 | **56,497,513** of 60,948,475 |
+| | | 3 | 1134031225 | **infinite** | 1,560 | 5.45 | 4.74 | **54,542,379** of 60,945,782 |
+| `--rate 3000000` | dc3af2a9 | 3 | 2058742913 | **infinite** | 8,032 | 1.67 | 4.64 | **168,276,430** of 180,000,000 |
+| | dfe9cccf | 2 | 2708984714 | **infinite** | 1,128 | 1.98 | 5.61 | **172,005,574** of 180,000,000 |
+
+**All three aims were missed.** At 300,000 a validator takes **0.71** of the processor time by the medians, where the aim is 0.6. Execution fell from 2.72 cores to 1.54, and the API rose from 0.45 to 0.61.
+
+What was not certified expired at dc3af2a9, and was refused at dfe9cccf. We kept the p99 of every fifth second. At 600,000, dfe9cccf was over 2 s at the start and again from second 15, and refused from second 25.
+At three million it stayed under 1,600 up to second 30, took 5,568 in second 35, and refused from second 40. We have not traced why. It also took more processor time there than dc3af2a9, in one run of each.
+
+## A third lost, against 0.4.1
+
+No run was held for more than 1.3 s, and the emulator kept up. The limit of 2,000 is on the worst second, and all met it. The p99 and the worst seconds of the two commits overlap.
+
+| `lose-a-third` | Seed | p99 | Median | Worst second | Commits resume after | CPU |
+|---|---|---|---|---|---|---|
+| dc3af2a9 | 3493889391 | 1,560 | 1,012 | 1,608 | 1,670 | 20.3 |
+| | 1765605339 | 1,752 | 1,008 | 1,824 | 1,721 | 19.1 |
+| | 1934349151 | 2,024 | 1,012 | 1,784 | 1,562 | 19.7 |
+| dfe9cccf | 3050839583 | 1,832 | 984 | 1,992 | 1,964 | 20.2 |
+| | 47966545 | 1,712 | 1,020 | 1,848 | 1,717 | 19.9 |
+| | 1556411449 | 1,624 | 996 | 1,632 | 1,795 | 19.6 |
+
+`bad-day` was not compared.
+
 ## The main job against the first version
 
 The rounds were held for 0.9, 109 and 52 s at 761c62f, which overloads the machine with 100 validators, and for 1.4, 18 and 6.5 s at dfe9cccf. No leader was evicted.
@@ -68,7 +107,7 @@ The rounds were held for 0.9, 109 and 52 s at 761c62f, which overloads the machi
 | | | 550799206 | 1,104 | 864 | 1,088 | 6.46 | 0.235 |
 | | | 4234064190 | 1,120 | 880 | 1,096 | 6.28 | 0.229 |
 
-With 64 validators, which both can carry, the median wait is 0.80 as long, on 0.75 of the processor time.
+With 64 validators, which both can carry, the p99 is 0.80 as long by the medians, on 0.75 of the processor time.
 
 ## The new commit alone
 
@@ -76,7 +115,7 @@ These ran on the machine of the comparison with the first version, after the run
 
 | Run | Seed | p99 | Median | Cores | Also |
 |---|---|---|---|---|---|
-| `regional --one-per-envelope --rate 100000` | 1624371243 | **infinite** | infinite | 1.31 | Its 16 validators fill the machine. 3,008,184 of 6,000,000 were refused |
+| `regional --one-per-envelope --rate 100000` | 1624371243 | **infinite** | infinite | 1.31 | It has 16 validators. 3,008,184 of 6,000,000 were refused |
 | the same with `--validators 4`, as for 0.4.0 | 1148563728 | 1,136 | 720 | 3.10 | |
 | | 3616738891 | 1,168 | 732 | 3.33 | |
 | `long-absence` | 4249313064 | no figure | | | We stopped it after 400 s, which was too soon: with its check it took 508 s [on shared cores](all-scenarios.md#release-050), and passed |
