@@ -4,10 +4,8 @@ CI runs the scenarios small, and without their limits on time. `.ci/all-scenario
 
 ## Release 0.5.0
 
-These runs are of dfe9cccf, under protocol 3, with fresh seeds, on a virtual machine of 32 EPYC cores. **Of the 121 runs that `.ci/all-scenarios --list` names, 119 ran. 93 met all their limits the first time, and 26 did not.**
+These runs are of dfe9cccf, under protocol 3, with fresh seeds, on a virtual machine of 32 EPYC cores. **Of the 121 runs that `.ci/all-scenarios --list` names, 121 ran. 94 met all their limits the first time, and 27 did not.**
 None lost data, forked or gave a wrong answer. All 308 points of `crash-points` were reached and recovered, at idle priority.
-
-Not yet run: `mixed-execution-100`, `quayline-crash-100`.
 
 The machine was not idle, as the limits suppose. To save time, two to five runs shared 16 cores, while the check from outside used the other 16. Runs with 100 validators mostly shared all 32 cores with one other run.
 Compilers and simulators ran on the same cores at idle priority, where they take no core from a run, but do share its caches and its disk. The host took up to 4% of a run's time.
@@ -63,12 +61,14 @@ As far as time allowed, each miss was repeated once with its own seed, mostly on
 | again | 3477719999 | 62% of 16; 17 of 132 | `worst_member_p99_ms`: **3,104** (2,000). `worst_member_p99_ms` during settlement: **3,504** (2,000) | [C21](bugs/c21-hundred-recover-late.md) |
 | `partition-long-100` | 1381201963 | 78% of 32; 85 of 336 | `recovery_ms`: **5,042** (5,000). `worst_member_p99_ms` from 10 s after partition: **infinite** (2,000) | [C21](bugs/c21-hundred-recover-late.md) |
 | `partition-firewall-100` \* | 866386475 | 80% of 32; 24 of 75 | `recovery_ms`: **7,900** (5,000). `worst_member_p99_ms` from 10 s after one way: **3,040** (2,000). The checker reported P4 | [C21](bugs/c21-hundred-recover-late.md) |
+| again \* | 866386475 | 71% of 32; 9 of 79 | `recovery_ms`: **5,007** (5,000) | [C21](bugs/c21-hundred-recover-late.md) |
 | `disk-full-100` | 1782152723 | 75% of 32; 12 of 77 | `recovery_ms`: **10,479** (5,000). `worst_member_p99_ms` from 10 s after all full: **3,936** (2,000) | [F12](bugs/f12-disks-freed-one-by-one.md) |
 | `snapshots-100` | 680859925 | 61% of 32; 9 of 109 | `answer_again_ms`: **17,696** (15,000) | [C21](bugs/c21-hundred-recover-late.md) |
 | `backfill-100` | 2081481477 | 74% of 32; 14 of 119 | `answer_again_ms`: **18,721** (15,000) | [C21](bugs/c21-hundred-recover-late.md) |
 | `loss-bursts-100` | 509360283 | 85% of 32; 38 of 58 | `worst_10s_p99_ms`: **2,000** (2,000) | [C21](bugs/c21-hundred-recover-late.md) |
 | again | 509360283 | 86% of 32; 46 of 61 | Nothing. The p99 was 1,904 |  |
 | `link-outages-100` | 2310079024 | 77% of 32; 38 of 69 | `worst_member_p99_ms` until 2 s before several links: **2,112** (2,000) | [C21](bugs/c21-hundred-recover-late.md) |
+| `mixed-execution-100` | 2673338123 | 71% of 32; 22 of 137 | `healing_ms`: **5,384** (5,000) | [C21](bugs/c21-hundred-recover-late.md) |
 | `liars-100` | 3424125897 | 79% of 32; 18 of 70 | `worst_member_p99_ms`: **3,984** (2,500) | [K20](bugs/k20-slow-results.md) |
 | again | 3424125897 | 79% of 32; 46 of 67 | `worst_member_p99_ms`: **3,024** (2,500) | [K20](bugs/k20-slow-results.md) |
 
@@ -190,6 +190,7 @@ The p99 is the worst member's over the whole run, outages included, and most lim
 | `fast-clocks-100` | 568515014 | 77% of 32; 2 of 38 | 1,912 | 1,144 |
 | `reconfigure-100` | 3900819958 | 77% of 32; 18 of 69 | 2,576 |  |
 | `mayhem-100` | 926266460 | 56% of 32; 5 of 147 | infinite | 2,865 |
+| `quayline-crash-100` | 1342601145 | 51% of 32; 2 of 142 | 1,552 | 1,793 |
 
 `liars-long` had 3,344 in its first 20 s, 2.6 `slow_seconds`, and 1,568 for members with an honest home. The worst second of `lose-a-third` took 1,896. A validator answered again after 4,841 in `huge-restart`, 16,823 in `long-absence`
 and 19,671 in `large-join`. In `huge-restart` members turned back 3.6%, which no limit forbids. Two fifths of that was in half a minute well before the restart, and we have not traced it.
