@@ -84,7 +84,7 @@ These came after [the client's trials](one-lead.md#trials). The first are `forec
 | `sitter` | 4,928; 4,896; 3,248 | 1,424; 1,520; 1,384 | 3.6; 6.2; 2.6 |
 | `worst` | 4,352; 5,600; 2,848 | 2,096; 1,848; 1,976 | 14.7; 8.7; 11.4 |
 
-The next are `forecast --members --validators 31 --batch-period-ms 50 --seconds 1800 --seed 8201`, before blocks were [put off for a bare quorum](bare-quorum.md#later-blocks-and-more-batches). Other seeds, and the kinds that are not listed, have not been run.
+The next are `forecast --members --validators 31 --batch-period-ms 50 --seconds 1800 --seed 8201`, before blocks were [put off for a bare quorum](bare-quorum.md#later-blocks-and-more-batches). [Another seed](#the-releases-forecasts) has the other kinds.
 
 | Liars | The worst member's p99 in ms: first 20 s; 30 minutes | `slow_seconds` | Evictions of liars + of honest leaders; lapses |
 |---|---|---|---|
@@ -123,6 +123,53 @@ The last are of real processes at e4657c51, with seed 9201, once each, on 16 EPY
 | `last-moment-leader`, for 20 s only | 4,512; 1,456 | | |
 
 In the calms of `bad-day` the worst member's p99 was 1,896 ms, and 2,112 under 0.4.1. Its slowest recovery took 3,644 ms, and 3,496 under 0.4.1.
+
+## The release's forecasts
+
+These are `forecast --members --validators 31 --batch-period-ms 50 --seconds 1800 --seed 974101` at dfe9cccf. Of 51 cases, 42 ran to their end, and **two missed 2 s.** The aim was three seeds of each, which would have taken some 30 hours of a core.
+These did not run with this seed, and have only the figures above: `bad-signer`, `client-liar`, `clock-stopper`, `framer`, `junk`, `lane-forker`, `phantom`, `spender`, `withholder`.
+
+| Liars | The worst member's p99 in ms: first 20 s; 30 minutes | `slow_seconds` | Evictions of liars + of honest leaders; lapses |
+|---|---|---|---|
+| `baiter` | 4,992; 1,440 | 8.9 | 11+0; 0 |
+| `bender` | 2,048; 1,344 | 0.3 | 1+0; 0 |
+| `boycotter` | 5,472; 1,840 | 3.0 | 2+0; 1 |
+| `captor` | 5,504; 1,976 | 13.7 | 2+0; 1 |
+| `censor` | 3,296; 1,504 | 1.9 | 7+0; 0 |
+| `clogger` | 4,928; 1,368 | 8.4 | 11+0; 0 |
+| `concealer` | 4,928; **2,040** | 18.4 | 11+0; 0 |
+| `costly` | 2,576; 1,480 | 1.2 | 7+0; 0 |
+| `double-voter` | 1,576; 1,400 | 0.0 | 10+0; 0 |
+| `equivocator` | 1,584; 1,496 | 0.0 | 0+0; 0 |
+| `eraser` | 3,728; 1,328 | 0.3 | 2+0; 0 |
+| `false-certifier` | 1,600; 1,488 | 0.0 | 0+0; 0 |
+| `false-root` | 2,336; 1,360 | 0.5 | 6+0; 0 |
+| `flooder` | 1,616; 1,544 | 1.8 | 4+0; 0 |
+| `glutton` | 3,616; 1,312 | 6.1 | 11+0; 0 |
+| `laggard` | 2,976; **2,320** | 71.6 | 2+0; 1 |
+| `large-forker` | 2,208; 1,328 | 0.6 | 0+0; 0 |
+| `last-moment-leader` | 3,328; 1,312 | 5.7 | 11+0; 0 |
+| `masker` | 3,008; 1,240 | 4.0 | 7+0; 0 |
+| `mixed` | 2,192; 1,440 | 1.0 | 8+0; 0 |
+| `mute-leader` | 2,640; 1,208 | 1.4 | 11+0; 0 |
+| `picker` | 2,112; 1,512 | 0.5 | 0+0; 0 |
+| `saboteur` | 4,384; 1,384 | 8.2 | 11+0; 0 |
+| `shunner` | 1,696; 1,240 | 0.0 | 2+0; 1 |
+| `sitter` | 2,544; 1,360 | 3.6 | 5+0; 0 |
+| `sitting-concealer` | 3,776; 1,368 | 9.3 | 5+0; 0 |
+| `skimmer` | 1,824; 1,648 | 0.1 | 0+0; 0 |
+| `sleeper` | 3,680; 1,224 | 4.0 | 6+0; 0 |
+| `starver` | 1,704; 1,472 | 0.0 | 0+0; 0 |
+| `time-bomb` | 2,032; 1,224 | 0.3 | 11+0; 0 |
+| `turncoat` | 2,160; 1,416 | 0.9 | 0+0; 0 |
+| `tyrant` | 8,000; 1,472 | 13.3 | 11+0; 0 |
+| `uncertifier` | 2,720; 1,240 | 2.3 | 2+0; 1 |
+| `usurper` | 3,744; 1,552 | 6.2 | 7+0; 0 |
+| `worst` | 3,760; 1,776 | 5.4 | 3+0; 0 |
+
+`answer-bender`, `chatterer`, `copier`, `link-abuser`, `misleader`, `share-liar`, `smuggler` all gave 1,008 ms, so they have no effect in a forecast, and it says nothing about them.
+
+**With this seed `laggard` kept results above 2 s for good:** the second half took 2,352 ms. We have not traced why. The code is not the cause of the difference, since seed 8201 still gives 1,768, and seed 974102 gives 1,696. With that seed `concealer` gives 1,232.
 
 ## What it costs
 

@@ -18,5 +18,5 @@ With [release 0.5.0](../all-scenarios.md#release-050), some kinds in `liars` mis
 ## Known issue
 
 When a third of the validators begin to lie, the slowest results take 2 to 13 s for some seconds, until the roster has evicted those who have seats. Liars that
-stay within its thresholds can keep them at about 1.7 s. Below 16 validators and before protocol 3 there is no roster, and they take 2 to 8 s for as long as the liars like. The governors can [see slow leaders](../../docs/operate/operating.md#slow-leaders), and remove them. [The
+stay within its thresholds can keep them at 1.7 s, and [in one forecast](../roster.md#the-releases-forecasts) at 2.3 s. Below 16 validators and before protocol 3 there is no roster, and they take 2 to 8 s for as long as the liars like. The governors can [see slow leaders](../../docs/operate/operating.md#slow-leaders), and remove them. [The
 figures](../../docs/reference/performance.md#where-it-is-slower-than-promised) list each case. Tests: the `forecast-` runs in `.ci/seeds`.
