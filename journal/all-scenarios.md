@@ -4,8 +4,8 @@ CI runs the scenarios small, and without their limits on time. `.ci/all-scenario
 
 ## Release 0.5.0
 
-These runs are of dfe9cccf, under protocol 3, with fresh seeds, on a virtual machine of 32 EPYC cores. **Of the 121 runs that `.ci/all-scenarios --list` names, 121 ran. 94 met all their limits the first time, and 27 did not.**
-None lost data, forked or gave a wrong answer. All 308 points of `crash-points` were reached and recovered, at idle priority.
+These runs are of dfe9cccf, under protocol 3, with fresh seeds, on a virtual machine of 32 EPYC cores. **All 121 runs that `.ci/all-scenarios --list` names were made. 94 met all their limits the first time, and 27 did not.**
+None lost data, forked or gave a wrong answer. The checker reported one violation, of the 5 s that P4 allows, in `partition-firewall-100`. All 308 points of `crash-points` were reached and recovered, at idle priority.
 
 The machine was not idle, as the limits suppose. To save time, two to five runs shared 16 cores, while the check from outside used the other 16. Runs with 100 validators mostly shared all 32 cores with one other run.
 Compilers and simulators ran on the same cores at idle priority, where they take no core from a run, but do share its caches and its disk. The host took up to 4% of a run's time.
@@ -15,7 +15,7 @@ A star marks a run in which the emulator of packets fell behind, so that the net
 
 ### What missed
 
-As far as time allowed, each miss was repeated once with its own seed, mostly on emptier cores. **A repeat that passes does not undo the miss.** The known issue is a judgement from the report, unless its page says more.
+Each miss was repeated once with its own seed, mostly on emptier cores, and 14 of the 27 missed again. **A repeat that passes does not undo the miss.** The known issue is a judgement from the report, unless its page says more.
 
 | Run | Seed | Load | What it missed (limit) | Known issue |
 |---|---|---|---|---|
@@ -60,22 +60,30 @@ As far as time allowed, each miss was repeated once with its own seed, mostly on
 | `clearing-day-crash` | 3477719999 | 89% of 16; 106 of 155 | `worst_member_p99_ms`: **infinite** (2,000). `worst_member_p99_ms` during settlement: **infinite** (2,000) | [C21](bugs/c21-hundred-recover-late.md) |
 | again | 3477719999 | 62% of 16; 17 of 132 | `worst_member_p99_ms`: **3,104** (2,000). `worst_member_p99_ms` during settlement: **3,504** (2,000) | [C21](bugs/c21-hundred-recover-late.md) |
 | `partition-long-100` | 1381201963 | 78% of 32; 85 of 336 | `recovery_ms`: **5,042** (5,000). `worst_member_p99_ms` from 10 s after partition: **infinite** (2,000) | [C21](bugs/c21-hundred-recover-late.md) |
+| again | 1381201963 | 53% of 32; 3 of 342 | Nothing |  |
 | `partition-firewall-100` \* | 866386475 | 80% of 32; 24 of 75 | `recovery_ms`: **7,900** (5,000). `worst_member_p99_ms` from 10 s after one way: **3,040** (2,000). The checker reported P4 | [C21](bugs/c21-hundred-recover-late.md) |
 | again \* | 866386475 | 71% of 32; 9 of 79 | `recovery_ms`: **5,007** (5,000) | [C21](bugs/c21-hundred-recover-late.md) |
 | `disk-full-100` | 1782152723 | 75% of 32; 12 of 77 | `recovery_ms`: **10,479** (5,000). `worst_member_p99_ms` from 10 s after all full: **3,936** (2,000) | [F12](bugs/f12-disks-freed-one-by-one.md) |
+| again | 1782152723 | 58% of 32; 3 of 76 | `recovery_ms`: **10,551** (5,000). `worst_member_p99_ms` from 10 s after all full: **2,320** (2,000) | [F12](bugs/f12-disks-freed-one-by-one.md) |
 | `snapshots-100` | 680859925 | 61% of 32; 9 of 109 | `answer_again_ms`: **17,696** (15,000) | [C21](bugs/c21-hundred-recover-late.md) |
+| again | 680859925 | 72% of 32; 23 of 110 | `answer_again_ms`: **18,950** (15,000) | [C21](bugs/c21-hundred-recover-late.md) |
 | `backfill-100` | 2081481477 | 74% of 32; 14 of 119 | `answer_again_ms`: **18,721** (15,000) | [C21](bugs/c21-hundred-recover-late.md) |
+| again | 2081481477 | 65% of 32; 4 of 120 | Nothing. The p99 was 2,240 |  |
 | `loss-bursts-100` | 509360283 | 85% of 32; 38 of 58 | `worst_10s_p99_ms`: **2,000** (2,000) | [C21](bugs/c21-hundred-recover-late.md) |
 | again | 509360283 | 86% of 32; 46 of 61 | Nothing. The p99 was 1,904 |  |
 | `link-outages-100` | 2310079024 | 77% of 32; 38 of 69 | `worst_member_p99_ms` until 2 s before several links: **2,112** (2,000) | [C21](bugs/c21-hundred-recover-late.md) |
+| again | 2310079024 | 73% of 32; 0 of 70 | Nothing. The p99 was 1,400 |  |
 | `mixed-execution-100` | 2673338123 | 71% of 32; 22 of 137 | `healing_ms`: **5,384** (5,000) | [C21](bugs/c21-hundred-recover-late.md) |
+| again | 2673338123 | 50% of 32; 4 of 134 | Nothing |  |
 | `liars-100` | 3424125897 | 79% of 32; 18 of 70 | `worst_member_p99_ms`: **3,984** (2,500) | [K20](bugs/k20-slow-results.md) |
 | again | 3424125897 | 79% of 32; 46 of 67 | `worst_member_p99_ms`: **3,024** (2,500) | [K20](bugs/k20-slow-results.md) |
 
 - **K17h is new.** It is the worst of these: after narrow lines have recovered, members with a patience turn most of their work back for another 20 s. An infinite p99 in this table means that over 1% of a member's work was turned back.
-- **The liars' misses** come from a few slow seconds, mostly in the first ten. Everything was certified in all of them, also beside `costly`.
+- **The liars' misses** come from a few slow seconds, mostly near the start. Everything was certified in all of them, also beside `costly`.
 - **Both clearing days** first ran side by side with a third run, which filled the cores during the settlement. The nets then took 80 s to settle, and 53 and 57 s in the repeats. In the repeat of `clearing-day-crash` the slow seconds
   are the five in which the killed validators start again and catch up, and the cores were full then too.
+- **With 100 validators** a run takes 10 to 17 cores on average, and up to 27 in a recovery, so two runs filled the machine at times. `snapshots-100` missed twice although the cores were seldom full, and that it is C21 is only a guess.
+  `disk-full-100` mostly measures the lab, which is the new F12.
 
 ### The overloads
 
@@ -194,6 +202,8 @@ The p99 is the worst member's over the whole run, outages included, and most lim
 
 `liars-long` had 3,344 in its first 20 s, 2.6 `slow_seconds`, and 1,568 for members with an honest home. The worst second of `lose-a-third` took 1,896. A validator answered again after 4,841 in `huge-restart`, 16,823 in `long-absence`
 and 19,671 in `large-join`. In `huge-restart` members turned back 3.6%, which no limit forbids. Two fifths of that was in half a minute well before the restart, and we have not traced it.
+
+`liars-long --liars last-moment-leader` is not on the list. With the seed 1496820573, on 32 cores that were 67% busy, it met its limits: 1,528 over the whole run, 2,512 in the first 20 s, and 0.8 `slow_seconds`.
 
 ## A limit on recovery for three more
 

@@ -103,6 +103,9 @@ Since then the replay has been cut to the last delta, and handshakes are no long
 
 [The scenarios](../all-scenarios.md#release-050) show the same want of cores in `clearing-day` and `clearing-day-crash`. On full cores results took over 3 s while the nets settled, or while a third caught up, and members turned up to 2.4% back.
 
+With 100 validators, `restart-all` recovered in 3.7 and 3.9 s. Beside another run on the same 32 cores, `partition-firewall` took 7.9 and 5.0 s, and `partition-long` and `mixed-execution` 5.0 and 5.4 s. The last two passed alone.
+A returning validator answered again after up to 19 s in `backfill` and `snapshots`, where 15 s are allowed. That has not been traced.
+
 ## Known issue
 
 If validators have no cores to spare, as when 100 share one machine, commits can take over 5 s to resume after an outage. A restart of all on 32 quiet cores now takes 3.6 to 4.1 s, but a busy host has added a second.
