@@ -12,15 +12,4 @@ nothing is offered again until that request returns, after 5 s. The check had a 
 
 **What might mend it.** An open request could count as one that may have been taken. That has not been tried.
 
-**Test.** None in CI. This transcript of the client's policy shows it, since no tick offers the envelope again:
-
-```text
-0 network 4
-0 send a -> lead 0, standby 2
-10 reply a lead 0 expiry_too_far 1000 -> lead 1
-20 reply a standby 2 expiry_too_far 1000 ->
-1100 tick a ->
-2100 tick a ->
-4100 tick a ->
-5010 reply a lead 1 pending -> ask 1, standby 2
-```
+**Test.** `an_open_request_to_a_mute_primary_does_not_hold_back_an_offer`, among the client's transcripts, is expected to fail.

@@ -287,3 +287,10 @@ fn a_silent_lead_is_replaced_and_a_slow_one_forgiven() {
 fn an_expiry_takes_the_statements_of_a_quorum_of_the_latest_epoch() {
     replay(include_str!("../transcripts/expiry.txt"));
 }
+
+/// Known issue O48.
+#[test]
+#[should_panic(expected = "2100 tick a")]
+fn an_open_request_to_a_mute_primary_does_not_hold_back_an_offer() {
+    replay(include_str!("../transcripts/open-request.txt"));
+}
