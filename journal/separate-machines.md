@@ -207,3 +207,10 @@ But about a dozen of those kept losing their links, and nothing was committed in
 | Five of the 19 that dropped packets then | 11,700 to 27,700 | 4,100 to 5,100 | 1.3 to 2.4 | 0.9 to 2.2 |
 
 So a validator whose socket overflows is sent up to three times as much as the others, and does not get out of that. It is [U25](bugs/u25-three-hundred-on-two-cores.md), and four cores did not mend it.
+
+## One machine of 32 cores
+
+**The questions.** Neither fits a machine of 8 cores, or a timed run of a quarter of an hour.
+
+1. Does `steady-day` keep memory flat and the folder within its budget for half an hour at its full rate?
+2. Why does `quayline-local` evict honest leaders in some runs?

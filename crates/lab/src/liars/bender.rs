@@ -28,6 +28,7 @@ use super::{Liar, Lie, Means, Rogue};
 const MESSAGES_FOR_A_LIE: u32 = 8;
 const PROPOSALS_FOR_A_LIE: u32 = 2;
 const ANSWERS_FOR_A_LIE: u32 = 2;
+const PIECES_FOR_A_FLIP: u32 = 3;
 const QUESTION_PERIOD_MS: u64 = 200;
 
 #[derive(Clone)]
@@ -98,8 +99,23 @@ impl Bender {
 /// A whole bender is soon cut off, and is then asked for nothing.
 pub(super) fn answers_only(seed: u64) -> Hooks {
     let bending = Mutex::new(Bending::new(seed));
-    let bend = move |answer| bend_answer(&mut bending.lock(), answer);
+    let bend = move |answer| {
+        let bending = &mut *bending.lock();
+        flipped(bending, &answer).unwrap_or_else(|| bend_answer(bending, answer))
+    };
     Hooks { before_answer: Some(Box::new(bend)), ..Hooks::default() }
+}
+
+/// Bending takes long for a piece of a snapshot, and mostly changes its id, after which nobody reads it.
+fn flipped(bending: &mut Bending, answer: &PeerMessage) -> Option<PeerMessage> {
+    let PeerMessage::SnapshotReply(snapshots::Reply::Piece(piece)) = answer else { return None };
+    if piece.bytes.is_empty() || !bending.dice.random_ratio(1, PIECES_FOR_A_FLIP) {
+        return None;
+    }
+    let mut bytes = piece.bytes.to_vec();
+    bytes[bending.dice.random_range(0..piece.bytes.len())] ^= 1;
+    let piece = snapshots::Piece { bytes: bytes.into(), ..piece.clone() };
+    Some(PeerMessage::SnapshotReply(snapshots::Reply::Piece(piece)))
 }
 
 /// A true one, of a member that signs everything.
