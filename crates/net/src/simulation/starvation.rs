@@ -20,19 +20,14 @@ fn crowd_with_enough_time() -> (Crowd, Counts) {
 }
 
 #[test]
-#[should_panic(expected = "known issue U25")]
 fn a_peer_whose_packets_are_read_late_is_not_dialled() {
     let (mut crowd, usual) = crowd_with_enough_time();
     crowd.core = A_LITTLE_SHORT;
     let short = crowd.run(10 * SECOND);
-    assert!(
-        short.own_dials == 0 && short.packets() <= usual.packets(),
-        "known issue U25: {short:?}"
-    );
+    assert!(short.own_dials == 0 && short.packets() <= usual.packets(), "{short:?}");
 }
 
 #[test]
-#[should_panic(expected = "known issue U25")]
 fn all_links_are_back_for_good_once_the_thread_has_as_much_time_as_before() {
     for core in [HALF, 0.0] {
         let (mut crowd, usual) = crowd_with_enough_time();
@@ -42,7 +37,7 @@ fn all_links_are_back_for_good_once_the_thread_has_as_much_time_as_before() {
         crowd.run(12 * SECOND);
         let after = crowd.run(10 * SECOND);
         let is_as_usual = after.dropped == 0 && after.delivered >= usual.delivered * 9 / 10;
-        assert!(crowd.links() == PEERS && is_as_usual, "known issue U25: {after:?} after {core}");
+        assert!(crowd.links() == PEERS && is_as_usual, "{after:?} after {core}");
     }
 }
 
