@@ -16,7 +16,7 @@ use crate::quic::{Arrival, Endpoint, Letter, Packets, Route};
 use crate::{Config, Delays, Payer, Tuning};
 
 /// The validator whose thread is modelled.
-const SLOW: ValidatorId = ValidatorId(0);
+pub(crate) const SLOW: ValidatorId = ValidatorId(0);
 const PEER_PORT: u16 = 7_000;
 /// What a core of its own takes to read or write a packet, to begin dialling, and for each later step of a handshake.
 const PACKET_TIME: Duration = Duration::from_micros(10);
@@ -61,9 +61,9 @@ impl Counts {
     }
 }
 
-struct Node {
-    endpoint: Endpoint,
-    exchange: Exchange,
+pub(crate) struct Node {
+    pub endpoint: Endpoint,
+    pub exchange: Exchange,
 }
 
 #[derive(Default)]
@@ -91,7 +91,7 @@ pub(crate) struct Crowd {
     now: Instant,
 }
 
-fn address(id: ValidatorId, fresh_port: Option<usize>) -> SocketAddr {
+pub(crate) fn address(id: ValidatorId, fresh_port: Option<usize>) -> SocketAddr {
     let [high, low] = id.0.to_be_bytes();
     ([10, 0, high, low], fresh_port.map_or(PEER_PORT, |nth| 30_000 + nth as u16)).into()
 }
@@ -107,16 +107,28 @@ fn key(id: ValidatorId) -> SecretKey {
     SecretKey::from_seed(seed)
 }
 
+pub(crate) fn config(validators: u16) -> Config {
+    let seat = |id| Some((key(ValidatorId(id)).public(), String::new()));
+    Config {
+        network: Digest::ZERO,
+        validators: (0..validators).map(seat).collect(),
+        observers: [].into(),
+        max_frame_bytes: 4 << 20,
+        delays: Delays::default(),
+        tuning: Tuning::default(),
+    }
+}
+
 fn is_handshake(packet: &[u8]) -> bool {
     packet[0] & 0x80 != 0
 }
 
 /// The connection id in a dialler's first packet.
-fn greeting(packet: &[u8]) -> Option<&[u8]> {
+pub(crate) fn greeting(packet: &[u8]) -> Option<&[u8]> {
     packet.get(6..26).filter(|id| is_handshake(packet) && id.starts_with(b"tlly"))
 }
 
-fn arrival(packet: &Packet, at: Instant) -> Arrival {
+pub(crate) fn arrival(packet: &Packet, at: Instant) -> Arrival {
     let route = Route { remote: packet.from, local: None, fresh_port: None };
     Arrival { route, at, bytes: BytesMut::from(&packet.bytes[..]) }
 }
@@ -125,29 +137,11 @@ impl Crowd {
     /// Validators whose links are up, and carry their usual traffic.
     pub(crate) fn connected(validators: u16) -> Self {
         let ids = (0..validators).map(ValidatorId);
-        let config = Config {
-            network: Digest::ZERO,
-            validators: ids.clone().map(|id| Some((key(id).public(), String::new()))).collect(),
-            observers: [].into(),
-            max_frame_bytes: 4 << 20,
-            delays: Delays::default(),
-            tuning: Tuning::default(),
-        };
-        let now = Instant::now();
-        let start = |me| {
-            let endpoint = Endpoint::new(&config, me, &key(me), [0; 32], now);
-            let mut exchange = Exchange::new(validators.into(), config.tuning.lazy_wait());
-            exchange.seat(&config);
-            exchange.budget.lock().listening = Some(Payer::StrangersAt(me));
-            for peer in ids.clone().filter(|&peer| (peer == SLOW) != (me == SLOW)) {
-                exchange.peer(peer).addresses = vec![address(peer, None)];
-            }
-            Node { endpoint, exchange }
-        };
+        let (config, now) = (config(validators), Instant::now());
         let mut crowd = Self {
             core: 1.0,
             counts: Counts::default(),
-            nodes: ids.clone().map(start).collect(),
+            nodes: ids.clone().map(|id| Node::start(&config, id, now)).collect(),
             ports: ids.clone().map(|_| Port::default()).collect(),
             unread: Vec::new(),
             letters: Vec::new(),
@@ -358,6 +352,17 @@ impl Crowd {
 }
 
 impl Node {
+    pub(crate) fn start(config: &Config, me: ValidatorId, now: Instant) -> Self {
+        let endpoint = Endpoint::new(config, me, &key(me), [0; 32], now);
+        let mut exchange = Exchange::new(config.validators.len(), config.tuning.lazy_wait());
+        exchange.seat(config);
+        exchange.budget.lock().listening = Some(Payer::StrangersAt(me));
+        for (peer, _) in config.occupied().filter(|&(peer, _)| (peer == SLOW) != (me == SLOW)) {
+            exchange.peer(peer).addresses = vec![address(peer, None)];
+        }
+        Self { endpoint, exchange }
+    }
+
     fn say(&mut self, to: ValidatorId, now: Instant) {
         for urgency in [Urgency::Urgent, Urgency::Lazy] {
             self.exchange.enqueue(to, Bytes::from_static(&[0; FRAME_BYTES]), urgency, now);

@@ -1,7 +1,10 @@
 //! A validator among many that is short of processor time.
 
-use super::crowd::{Counts, Crowd};
-use super::world::SECOND;
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use super::crowd::{Counts, Crowd, Node, SLOW, address, arrival, config, greeting};
+use super::world::{MS, PEER, Packet, SECOND};
 
 const PEERS: usize = 39;
 /// Shares of a core. The links' usual traffic takes 0.1.
@@ -42,7 +45,6 @@ fn all_links_are_back_for_good_once_the_thread_has_as_much_time_as_before() {
 }
 
 #[test]
-#[should_panic(expected = "known issue U25")]
 fn after_a_stall_a_thread_that_is_a_little_short_does_not_spend_all_on_handshakes() {
     let (mut crowd, usual) = crowd_with_enough_time();
     crowd.core = 0.0;
@@ -50,7 +52,34 @@ fn after_a_stall_a_thread_that_is_a_little_short_does_not_spend_all_on_handshake
     crowd.core = A_LITTLE_SHORT;
     crowd.run(10 * SECOND);
     let short = crowd.run(20 * SECOND);
-    assert!(short.delivered / 2 >= usual.delivered / 4, "known issue U25: {short:?}");
+    assert!(short.delivered / 2 >= usual.delivered / 4, "{short:?}");
+}
+
+/// Strangers can make all packets of a validator without links wait long, by flooding its listening socket.
+#[test]
+fn a_thread_that_is_behind_dials_every_peer_in_turn_and_all_of_them_once_any_packet_is_prompt() {
+    let mut now = Instant::now();
+    let Node { mut endpoint, mut exchange } = Node::start(&config(PEERS as u16 + 1), SLOW, now);
+    let junk = Packet { from: address(PEER, None), to: address(SLOW, None), bytes: vec![0; 50] };
+    let mut attempts = BTreeSet::new();
+    let mut dialled_after = |pause: Duration, waits: &[Duration]| {
+        now += pause;
+        for &wait in waits {
+            endpoint.receive(arrival(&junk, now - wait), &mut exchange, &mut Vec::new(), now);
+        }
+        endpoint.inspect(&mut exchange, now);
+        let letters = endpoint.letters().into_iter();
+        let new = letters.filter(|it| attempts.insert(greeting(&it.bytes).unwrap().to_vec()));
+        Vec::from_iter(new.map(|letter| letter.peer))
+    };
+    let all = dialled_after(3 * SECOND, &[SECOND]);
+    assert_eq!(all.len(), PEERS, "no peer's first attempt waits");
+    dialled_after(450 * MS, &[]);
+    for &peer in all.iter().chain(&all) {
+        assert_eq!(dialled_after(50 * MS, &[SECOND]), [peer]);
+    }
+    assert_eq!(dialled_after(SECOND, &[SECOND, MS, SECOND]), all);
+    assert_eq!(dialled_after(SECOND, &[]), all);
 }
 
 /// The wait in a socket is not reported as a queue, so the peers slow down only when their links are down.
