@@ -136,6 +136,7 @@ All other decisions follow, by subject. [The bugs](bugs/README.md) have an index
 | [Frames that grew with the square of the network](short-frames.md) | A peer's release says which frames it knows. Acknowledgements are salted marks, and a proposal names only the lanes that it extends. |
 | [A third copy](third-copy.md) | While every vote is needed, urgent frames are sent once more, after a burst of losses would have ended. |
 | [Full lines](full-lines.md) | Only lost shards are sent again, a full line stays slowed, and admission follows its queue. |
+| [Links on a thread that is short of time](starved-links.md) | The extra packets were answers to its own dialling, so a thread that is behind dials little. |
 | [The links under attack](links-under-attack.md) | What a review found: a panic, answers that nobody rationed, and packets charged to the wrong peer. |
 | [The ordering thread's time](ordering-cpu.md) | Fewer wake-ups, writes and batches help, and tuning hardly does. |
 | [The links' CPU](links-cpu.md) | All sockets are read together on a tick, and batches ride with votes. |

@@ -206,7 +206,7 @@ But about a dozen of those kept losing their links, and nothing was committed in
 | The median, in the second minute | 9,400 | 0 | 1.7 | 0.3 |
 | Five of the 19 that dropped packets then | 11,700 to 27,700 | 4,100 to 5,100 | 1.3 to 2.4 | 0.9 to 2.2 |
 
-So a validator whose socket overflows is sent up to three times as much as the others, and does not get out of that. It is [U25](bugs/u25-three-hundred-on-two-cores.md), and four cores did not mend it.
+So a validator whose socket overflows is sent up to three times as much as the others, and does not get out of that. It is [U25](bugs/u25-three-hundred-on-two-cores.md), and four cores did not mend it. We [later traced it](starved-links.md) in a simulation.
 
 ## One machine of 32 cores
 
