@@ -90,6 +90,8 @@ def signed(journal: Path) -> list[t.Entry]:
 
 
 def raise_the_protocol(desk: Desk) -> None:
+    """Validators declare the next version a moment after their start, and the raise needs all."""
+    eventually(lambda: "all are ready for 3" in desk.run("status", (0, 1)))
     desk.run("govern raise-protocol 3")
     desk.run("epoch --wait-for 1")
 

@@ -10,6 +10,7 @@ import pytest
 
 import tallyrun as t
 from desk import open_desk
+from folders import raise_the_protocol
 from iso import NEXT_WEEK
 from test_old_journals import old_release  # noqa: F401
 
@@ -151,8 +152,7 @@ def test_a_file_that_an_old_release_has_begun_ends_so_after_the_raise(request, t
         lines = journal.read_text().splitlines(keepends=True)
         second = [nth for nth, line in enumerate(lines) if "signed" in json.loads(line)][1]
         journal.write_text("".join(lines[: second + 1]))
-        desk.run("govern raise-protocol 3")
-        desk.run("epoch --wait-for 1")
+        raise_the_protocol(desk)
 
         desk.fund({(payer, t.CASH): 10_000})
         counts = desk.json(f"submit {file}", [3])["counts"]
@@ -171,6 +171,5 @@ def test_a_file_with_a_reference_that_was_paid_before_the_raise_is_known_after_i
         for name in "day.csv", "copy.csv":
             (tmp_path / name).write_text(rows)
         desk.run(f"submit {tmp_path}/day.csv")
-        desk.run("govern raise-protocol 3")
-        desk.run("epoch --wait-for 1")
+        raise_the_protocol(desk)
         assert "day.csv" in desk.complaint(f"submit {tmp_path}/copy.csv")
