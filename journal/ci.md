@@ -46,3 +46,18 @@ Giving `pytest` more processes on its own cores, or running two of Rust's test p
 
 The one run since then shared its machine with other compilers, so it shows no gain: 1,050 s for compiling, and then 553 s for the faults, 768 s for `pytest` and 841 s for Rust's tests. Those now take longest.
 The model checker's five tests took 112 s of that on at most five cores, and could run beside `cluster` and `state`, which start no validators.
+
+## On eight cores
+
+CI's machine shrank from 32 cores to 8, with the same limit of 90 minutes. No test was dropped, and no limit changed.
+
+| Stage, on all eight | Seconds | Cores busy |
+|---|---|---|
+| The faults | 544 | 40 to 80% |
+| The product, in five processes | 789 | About 70% |
+
+Compiling, the lints and the seeds had not ended after 41 minutes, while other compilers had perhaps a quarter of the machine. With the tests that would have been too near the limit.
+The stages that start validators cannot overlap, since each leaves too little idle. So a small machine compiles without link-time optimization and without line numbers, and its five builds run side by side, as on a large one.
+The price is that it does not test the very binary that ships. Halving each build's jobs to save memory was a mistake: all five took 6 GiB, and the last then left half of the cores idle.
+
+Two tests failed by chance, and [both were races in the tests](bugs/f13-two-races-in-tests.md).

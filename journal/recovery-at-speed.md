@@ -115,6 +115,6 @@ in the last half minute, when waits reached 30 s.
 
 The whole half hour then ran once at b1613ae4, with the seed 1752476118, on ten cores that other work shared. Memory in the second half was 0.999 of the first, and the folder took at most 0.948 of its budget, over 31 snapshots.
 But those cores carried only 128,000 of the 338,000 instructions and transfers a second, and the members turned the rest back. So the run **missed** its limits on waits and shares. It shows both bounds in a lasting overload, and not at the full rate.
-On a quiet machine that load takes about ten cores, with the lab.
+On a quiet machine that load takes about ten cores, with the lab, and [it met its limits there](separate-machines.md#one-machine-of-32-cores).
 
 **A restart of all four** at 200,000 a second loaded its state in 0.46 s, replayed 27 blocks, and answered after 2.7 s.

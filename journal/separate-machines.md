@@ -214,3 +214,21 @@ So a validator whose socket overflows is sent up to three times as much as the o
 
 1. Does `steady-day` keep memory flat and the folder within its budget for half an hour at its full rate?
 2. Why does `quayline-local` evict honest leaders in some runs?
+
+The code was that of dfe9cccf, and the machine had 32 EPYC cores with IFMA and 64 GiB.
+
+**`steady-day` met all its limits** in its one run (seed 527203370), checked to the end. All 609 million instructions and transfers were certified, with a worst member's p99 of 924 ms. A validator took 1.5 cores.
+The folder took at most 0.959 of its budget. Memory peaked at 1,671 MiB, and in the second half at 1.036 of the first, where the limit is 1.05. **It had not quite stopped rising:** samples of the four validators grew by about 85 MiB from the 14th minute to the 29th, and fell to 1,000 MiB after the load.
+One validator's folder was on a second disk, for lack of room. The lab's own checker fell seven minutes behind, and took 13 GiB.
+
+**`quayline-local` evicts honest leaders when the machine is short of cores.** We gave it fewer and fewer, with `taskset`. No run had a violation.
+
+| Cores | Seeds | Worst member's p99 | Blocks a second | Complaints and evictions |
+|---|---|---|---|---|
+| 32, about half of them busy | 2062528149, 4215380286, 4220363785, 844405334 | 1,192; 1,208; 1,264; 1,208 | 4.9 to 5.1 | None |
+| 20 | 1825378287 | 1,960 | 3.5 | One verdict, after a view in which a validator timed out for lack of a proposal |
+| 18 | 281951531 | infinite | 1.5 | At least eight evictions, and 9 failed views |
+| 16 | 2282067345 | infinite | 1.2 | At least eight evictions, and 12 failed views |
+
+So an evicted leader is most likely an effect of the slow runs, and not their cause: with 20 cores the median was 1,296 ms, and the only verdict came in view 177 of about 210. [The earlier machine](figures-0.5.md#the-main-job-against-041) had no IFMA, needed 23 of its cores, and gave waits like those on 20 here.
+We did not run it there again, nor 0.4.1 here. A validator that must wait for a core is slow, and its peers cannot tell that from a lie.

@@ -18,7 +18,7 @@ whenever pruning can free no more. None begins while another is being written, n
 | Keep one snapshot when over the budget, as on a full disk (on paper) | It halves the blocks, but one flipped bit then loses this disk's state |
 | Drop recent results | That was [D40](d40-retention-took-the-proofs.md) |
 
-**What is left.** In a scaled run on overloaded cores a folder still reached 1.02 of its budget once, and `steady-day` has kept both bounds for its half hour only on cores that carried 38% of its load. Nothing was done about the memory of `whole-day --rate 200000`, which reached 1.15 of the lab's limit.
+**What is left.** In a scaled run on overloaded cores a folder still reached 1.02 of its budget once. `steady-day` has [kept both bounds](../separate-machines.md#one-machine-of-32-cores) at its full rate, though memory still rose by 4% in its second half. Nothing was done about the memory of `whole-day --rate 200000`, which reached 1.15 of the lab's limit.
 No schedule can keep to a budget that the recent results alone fill, as they fill this one. The manual says what a budget must hold.
 
 **Tests.** `snapshots_are_near_enough_for_the_blocks_since_the_older_one_to_fit_the_budget`, `over_its_budget_a_folder_gets_snapshots_early_but_none_that_writes_more_than_it_frees`, and the scenario `steady-day`.
