@@ -58,6 +58,6 @@ CI's machine shrank from 32 cores to 8, with the same limit of 90 minutes. No te
 
 Compiling, the lints and the seeds had not ended after 41 minutes, while other compilers had perhaps a quarter of the machine. With the tests that would have been too near the limit.
 The stages that start validators cannot overlap, since each leaves too little idle. So a small machine compiles without link-time optimization and without line numbers, and its five builds run side by side, as on a large one.
-The price is that it does not test the very binary that ships. Halving each build's jobs to save memory was a mistake: all five took 6 GiB, and the last then left half of the cores idle.
+The price is that it does not test the very binary that ships. Halving each build's jobs to save memory was a mistake: all five took 5 GiB, and the last then left half of the cores idle.
 
 Two tests failed by chance, and [both were races in the tests](bugs/f13-two-races-in-tests.md).

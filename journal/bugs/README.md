@@ -628,6 +628,7 @@ The letters of these ids name the part that was being tested.
 | [W6](w6-ids-from-a-spreadsheet.md) | Ids that a spreadsheet had spoilt were signed |
 | [F10](f10-modules-share-a-count.md) | Tests of folders ran out of members if one process ran two of their modules |
 | [F11](f11-a-child-kept-the-lock.md) | A test's child process kept another test's data folder locked |
+| [F13](f13-two-races-in-tests.md) | Two tests depended on who won a race: a replay against a snapshot, and a raise against the declarations |
 | [RE25](re25-locked-out-after-an-outage.md) | After an outage, a client that paid steadily never got through again |
 | [CL59](cl59-follower-goes-back.md) | Python's follower went back to its last transaction, and died if that was pruned |
 | [CL60](cl60-amounts-from-another.md) | From the 17th page on, another validator than the home gave the amounts |
