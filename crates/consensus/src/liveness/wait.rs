@@ -30,6 +30,11 @@ impl Wait {
         Self { since_ms: at_ms, ..Self::default() }
     }
 
+    /// It then ends at most a round trip after it began.
+    pub(crate) fn cut_to_round_trip(&mut self) {
+        self.half_delays = self.half_delays.min(4);
+    }
+
     pub(crate) fn end_ms(self, delay_ms: u64) -> u64 {
         self.since_ms + u64::from(self.half_delays) * delay_ms.min(self.delay_ms.into()) / 2
     }

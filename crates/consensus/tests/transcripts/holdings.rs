@@ -362,6 +362,59 @@ fn on_full_lines_a_gap_is_asked_for_only_when_it_has_stopped_closing() {
     assert_eq!(requests(&s).len(), 1);
 }
 
+/// The request went into a spell of loss, which our links took for a full line.
+#[test]
+fn once_the_line_has_grown_a_blocks_batch_is_asked_for_again_after_a_round_trip() {
+    let mut s = Stage::new();
+    congest(&mut s);
+    let b10 = s.block_ordering(&s.tip, 10, &[s.batch(2, Tip::START, "lost")]);
+    s.propose(&b10);
+    s.wait(DELAY_MS / 2);
+    s.certify(&b10);
+    s.handle(Event::LineHasGrown);
+    s.wait(2 * DELAY_MS - 1);
+    assert_eq!(requests(&s).len(), 1);
+    s.wait(1);
+    assert_eq!(requests(&s).len(), 2);
+}
+
+#[test]
+fn once_the_line_has_grown_a_gap_is_asked_for_although_it_has_lately_narrowed() {
+    let mut s = Stage::new();
+    congest(&mut s);
+    let first = s.batch(2, Tip::START, "first");
+    let last = s.batch(2, s.batch(2, first.tip(), "lost").tip(), "last");
+    s.handle_all([first, last].map(|batch| Stage::message(2, Message::Batch(batch))));
+    s.wait(4 * DELAY_MS);
+    assert!(requests(&s).is_empty());
+    s.handle(Event::LineHasGrown);
+    s.wait(DELAY_MS);
+    assert_eq!(requests(&s).len(), 1);
+}
+
+#[test]
+fn a_line_that_keeps_growing_and_filling_repeats_no_request_sooner_than_a_free_one() {
+    let mut s = Stage::new();
+    let last = s.batch(2, s.batch(2, Tip::START, "lost").tip(), "last");
+    s.hear(2, Message::Batch(last));
+    for _ in 0..2 * DELAY_MS / 10 {
+        congest(&mut s);
+        s.wait(10);
+        s.handle(Event::LineHasGrown);
+    }
+    assert_eq!(requests(&s).len(), 1);
+}
+
+#[test]
+fn a_line_that_has_grown_is_no_longer_full_but_its_congestion_goes_on() {
+    let mut s = Stage::new();
+    congest(&mut s);
+    s.handle(Event::LineHasGrown);
+    assert!(!s.status().line_is_full && s.status().congested);
+    congest(&mut s);
+    assert!(s.status().line_is_full);
+}
+
 /// Two honest authors have been late, perhaps in an outage. Everybody has their batches, but the three
 /// liars say that they have not.
 #[test]

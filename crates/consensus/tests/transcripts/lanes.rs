@@ -86,6 +86,22 @@ fn a_lane_that_stands_still_sends_its_last_batch_again_and_no_more() {
     assert_eq!(own_batches(&s), sealed[2..]);
 }
 
+/// Admission refuses while the lane has no results, so no new batch would show the others what they lack.
+#[test]
+fn on_a_full_line_the_last_batch_is_not_sent_again_until_the_line_has_grown() {
+    let mut s = Stage::new();
+    s.handle(Event::Submit("lost".into()));
+    s.handle(Event::LineIsFull);
+    s.wait(10);
+    let sealed = own_batches(&s);
+    s.actions.clear();
+    s.show(1, s.certificates(&s.tip, Some(10)));
+    s.wait(2_000);
+    assert!(own_batches(&s).is_empty());
+    s.handle(Event::LineHasGrown);
+    assert_eq!((sealed.len(), own_batches(&s)), (1, sealed));
+}
+
 #[test]
 fn a_validator_seals_fewer_batches_while_it_is_short_of_cores() {
     for (is_short, expected) in [(false, 3), (true, 1)] {
