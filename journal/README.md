@@ -63,6 +63,7 @@ All other decisions follow, by subject. [The bugs](bugs/README.md) have an index
 | [Admission](admission.md) | Refuse early and explicitly, and the heaviest party first. |
 | [Overload](overload.md) | Order only what one quorum holds, admit only as fast as results come, and share by one rule. |
 | [Recovery from bad lines](recovery-from-bad-lines.md) | A pause, a window or a rate that was learnt in a fault must not outlast it. |
+| [A line that has grown](grown-line.md) | The refusals after heavy loss came from waiting for lost batches, and not from admission's window. |
 | [Standbys](standbys.md) | A few validators hold each envelope, and admit it if the chain passes it by. |
 | [A window, a watch and a lottery](client-window.md) | A client sends little to whoever refuses, pings only its leads, and draws its standbys from all validators. |
 | [One lead, and one hold](one-lead.md) | One standby's word moves all that a lead has, so a stream needs one hold, and a client keeps the lead that it adopts. |

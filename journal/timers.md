@@ -11,6 +11,7 @@ that can do so by more than a second. It comes from reading their constants and 
 | A lane's credit, and a party's debt to it | 256 s and 512 s | Both come back steadily, and with each paid envelope: [K17a](bugs/k17-bad-lines.md), [O41](bugs/o41-backlog-after-an-outage.md) |
 | The patience with a snapshot's source | A silence of 7.5 s, doubled by each failed download | It starts afresh after an isolation ([LI20](bugs/li20-patience-earned-in-isolation.md)). It holds up commits only if the quorum needs that validator ([K6](bugs/k6-laggard.md)) |
 | A slowed rate of the uplink | 8 s | [E10](bugs/e10-line-that-grows-again.md) |
+| The long waits for batches on a full line | 5 s | They end sooner if [the rate has grown](grown-line.md) |
 | Admission at the pace of the uplink and of execution | 5 s | It narrows, and does not close |
 | A client's connection that has fallen silent | 3 s, or 8 s with HTTP/1 | The envelope has gone to others by then |
 | An envelope's next round of standbys | As long as its age | Only for an envelope of the outage. Once a younger one has passed it, 2 s |

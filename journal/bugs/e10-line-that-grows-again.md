@@ -34,10 +34,13 @@ Doubling once a quarter more than the old capacity is delivered took the simulat
 [the window](../window.md). With [steady shares](../steady-shares.md), 14 calls took up to 6.9 s on cores that were 86% busy. Blocks came again within 2 s, and what got in took about a second. But admissions only doubled each second, from 29, and refusals ended after 6 s. That the links' rate is the cause was not traced there.
 
 In `healing_epoch -n 7` with the seed 915172380, three calls took 5.0 to 5.4 s after a single second of loss. There `tallyrun_link_rate_bytes` fell to 9 to 21 kB/s for each peer, and rose by about a third each second. The refusals ended when it jumped, 4.5 to 6 s later.
-In three later runs of `weather -n 7`, of which one broke the 5 s, the links' rates were back within 2 s, yet the refusals lasted 5 to 6 s. We infer that admission's own window is a second cause.
+In three later runs of `weather -n 7`, of which one broke the 5 s, the links' rates were back within 2 s, yet the refusals lasted 5 to 6 s.
+
+**That was traced, and is not admission's window.** After the loss a validator took its line for full for another 5 s, and so waited 8Δ before it asked for a batch that had been lost. Its lane had no results meanwhile, so it refused.
+Those waits now end when the links' rate is back, which the tests `once_the_line_has_grown_*` show. [The trace, the options and their numbers](../grown-line.md).
 
 **With release 0.5.0,** `shrunk --seed 250310576` recovered in 5.5 and 6.8 s. `bad-day --seed 2388414577` took 7.6 and 6.2 s after six seconds in which all lines lost half of their packets, half of the validators paused and a third got new addresses.
-We take that for the same slow rise, and have not traced it.
+With the shorter waits `bad-day` takes 5.5 s and `shrunk` 4.8 to 6.2 s, so **both still miss their 5 s.** What is left of `bad-day` has not been traced.
 
 ## Known issue
 
