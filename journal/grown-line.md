@@ -14,13 +14,13 @@ We logged the line and the window ten times a second, in `weather -n 7`, in `shr
 |---|---|
 | Blocks commit again | 1.0 to 1.4 |
 | The links have their full rate, and no queue | 0.5 to 2.8 |
-| Most of what the lane took before the loss has its results | 2.7 to 5.6 |
+| Nothing in the lane is overdue | 3.7 to 5.6 |
 | The validator no longer takes its line for full | 5.3 to 7.2, and 1.8 for one |
 
-The links had given up batches during the loss, so the lanes had gaps. But heavy loss passes for a full line, which the core remembers for 5 s. On a full line it takes a missing batch for one in a queue: it asks after 8Δ, which is 1.9 s, and sends
-its own last batch again after 5 s. A lane with a gap has no results, and admission rightly takes nothing more for it. The window opened fully as soon as the gap had closed. So the doubling was, as we read it, the sum of seven lanes that came back one by one.
+So lanes stood still on empty lines. We did not log their gaps, and infer that the links had given up batches during the loss. But heavy loss passes for a full line, which the core remembers for 5 s. On a full line it takes a missing batch for one in a queue: it asks after 8Δ, which is 1.9 s, and sends
+its own last batch again after 5 s. A lane with a gap has no results, and admission rightly takes nothing more for it. The window opened fully as soon as nothing was overdue. So the doubling was, as we read it, the sum of seven lanes that came back one by one.
 
-In `shrunk`, one validator had its full rate after 2 s, and then waited another 2 s for the batches of one block while nine more committed. Another took its line for full for 14 s, and its rate never grew as the rule demands. Clients also came back only 2 s after a window had opened.
+In `shrunk`, one validator had its full rate after 2 s, and then waited another 2 s for the batches of one block while eight more committed. Another took its line for full for 14 s after the healing, and its rate never grew as the rule demands. Clients also came back only 2 s after a window had opened.
 
 ## The options
 
