@@ -52,6 +52,8 @@ The rule must not take a line between two tests of its rate for one that has gro
 | `narrow-one-uplink --seed 7109001` | Never | Meets all limits |
 | Four validators on 3 and then 1.5 Mbit/s beside TCP, replayed from a trace | Twice in 36 s, for 0.1 and 0.2 s | |
 
+**`narrow-curve`, `lines-overload`, `backlog`, `overload` and `healing_epoch` were not run with it.** It can fire only within 5 s of a slowdown, which the first two have.
+
 When it fires wrongly, the waits are those of a free line until the next sign. They are cut to a round trip and not to nothing, so a line that flaps repeats no request sooner than a free one. Admission's window stays on throughout.
 
 The simulator's lines never grow, so it does not run this rule, and no seed has changed its course.
