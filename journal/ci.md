@@ -55,6 +55,7 @@ CI's machine shrank from 32 cores to 8, with the same limit of 90 minutes. No te
 |---|---|---|
 | The faults | 544 | 40 to 80% |
 | The product, in five processes | 789 | About 70% |
+| Rust's tests | 712 | |
 
 Compiling, the lints and the seeds had not ended after 41 minutes, while other compilers had perhaps a quarter of the machine. With the tests that would have been too near the limit.
 The stages that start validators cannot overlap, since each leaves too little idle. So a small machine compiles without link-time optimization and without line numbers, and its five builds run side by side, as on a large one.

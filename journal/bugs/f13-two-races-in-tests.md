@@ -9,10 +9,11 @@ In six runs, 10 of 21 downloads were overtaken by the replay.
 
 Validators declare the next version a moment after their start, and the ledger rightly refuses the raise until all have. The manual says to wait for that, and the tests of files and folders did not.
 
-**Fix.** The small run has the 200,000 accounts of the full one, so that each source gets chunks of its own, and the victim executes slowly around its second loss. The liar also flips one bit in a third of the pieces. All three losses and all expectations are as they were.
+**Fix.** The small run has the 200,000 accounts of the full one, so that each source gets chunks of its own, and the victim executes slowly around its second and third loss. The liar also flips one bit in a third of the pieces. All three losses and all expectations are as they were.
 The tests wait until all are ready, in `raise_the_protocol`.
 
 | Option | Why not |
 |---|---|
 | A slow executor for the whole run | The victim then took snapshot after snapshot, and only four of eight runs caught false history |
+| A slow executor around the second loss only | One of 20 runs caught no lie |
 | Let peers prune, so that only a snapshot helps (on paper) | The lab's checker must then keep up with them, which has [failed by chance](f4-tests-that-failed-by-chance.md) too |
