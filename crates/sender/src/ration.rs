@@ -37,7 +37,14 @@ const MOST_SPARE_S: f64 = 1.5;
 /// With more than this to spare, few results show only that little has been signed, and do not lower the pace.
 const AT_EASE_S: f64 = 0.3;
 const NEARLY_ALL: f64 = 0.9;
-/// After so long of that and without a refusal, the overload may be over. The pace then doubles in the second time.
+/// Results may be late however little is signed. The pace stays at what the smallest window carries, so that they go on
+/// coming, and show when that has ended.
+const LEAST_PACE: f64 = 0.25;
+/// When results are early, and no validator has refused for the first time, the network may have its capacity back. The
+/// pace then doubles in the second time, up to what was usual before the overload.
+const UNREFUSED_MS: u64 = 2_000;
+const REGAINING_MS: f64 = 1_000.0;
+/// After so long of early results, the overload may be over. The pace then doubles in the second time, whatever was usual.
 const CALM_MS: f64 = 6_000.0;
 const DOUBLING_MS: f64 = 2_000.0;
 /// The load has fallen when it is down to this part.
@@ -66,7 +73,9 @@ pub(crate) struct Ration {
     pace: f64,
     /// The most that it has been offered in that time, since its load last fell.
     most_offered: f64,
-    /// For how long results have been early, and no validator has refused.
+    /// The highest since the overload began. The window's own soon forgets what the chain could carry before.
+    usual_rate: f64,
+    /// For how long results have been early, with no refusal in the last [`LAPSE_MS`].
     calm_ms: f64,
     /// From 0 to 1.
     aim: f64,
@@ -88,6 +97,7 @@ impl Ration {
             lasts_until: None,
             pace: 0.0,
             most_offered: 0.0,
+            usual_rate: 0.0,
             calm_ms: 0.0,
             aim: 1.0,
             part: (Share::WHOLE, 0),
@@ -163,6 +173,7 @@ impl Ration {
             // What has piled up is turned back, so it need not be made up for.
             self.onset = Onset::default();
             self.pace = window.rate;
+            self.usual_rate = window.usual_rate;
             self.most_offered = offered;
             self.aim = self.part_for(window.rate);
         } else if self.lasts_until.is_some() {
@@ -181,7 +192,8 @@ impl Ration {
             self.aim = 1.0;
         }
         self.step(now);
-        if begins || self.part() < Share::WHOLE || self.part_alone < 1.0 && window.is_refused {
+        let is_refused = window.unrefused_ms < LAPSE_MS;
+        if begins || self.part() < Share::WHOLE || self.part_alone < 1.0 && is_refused {
             self.lasts_until = Some(now + LAPSE_MS);
         }
         if self.lasts_until.take_if(|until| now >= *until).is_some() {
@@ -213,11 +225,17 @@ impl Ration {
         if spare_s < AT_EASE_S || window.rate > self.pace {
             self.pace += (window.rate - self.pace) * (passed_ms / PACE_MS).min(1.0);
         }
-        let is_calm = spare_s >= AT_EASE_S && !window.is_refused;
+        self.usual_rate = self.usual_rate.max(window.usual_rate);
+        if spare_s >= AT_EASE_S && window.unrefused_ms >= UNREFUSED_MS {
+            let doubled = self.pace * (passed_ms / REGAINING_MS).exp2();
+            self.pace = self.pace.max(doubled.min(self.usual_rate));
+        }
+        let is_calm = spare_s >= AT_EASE_S && window.unrefused_ms >= LAPSE_MS;
         self.calm_ms = if is_calm { self.calm_ms + passed_ms } else { 0.0 };
         if self.calm_ms > CALM_MS && self.pace < offered {
             self.pace *= (passed_ms / DOUBLING_MS).exp2();
         }
+        self.pace = self.pace.max(LEAST_PACE);
         self.pace * ((GAIN + SQUARE_GAIN * spare_s.abs()) * spare_s).exp()
     }
 

@@ -73,8 +73,8 @@ pub struct Window {
     pub spare_ms: f64,
     /// How long ago the last result came.
     pub silence_ms: u64,
-    /// Whether validators still refuse now and then.
-    pub is_refused: bool,
+    /// How long ago a validator last refused, if others bore that out.
+    pub unrefused_ms: u64,
     took_ms: f64,
     is_kept: bool,
 }
@@ -203,7 +203,7 @@ impl Flow {
             silence_ms: now - last_result,
             took_ms: self.delays.took_ms,
             is_kept: now < self.kept_until,
-            is_refused: since(self.refusals.last_borne_out, now) < LAPSE_MS,
+            unrefused_ms: since(self.refusals.last_borne_out, now),
         })
     }
 

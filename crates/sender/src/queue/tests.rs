@@ -21,8 +21,6 @@ const MEMBERS: u64 = 40;
 const STEP_MS: u64 = 20;
 /// Instructions in a step.
 const CAPACITY: u64 = 40;
-/// Validators refuse while their queue is longer.
-const FULL_MS: u64 = 600;
 const HURRIED: Patience =
     Patience { longest: Some(Duration::from_secs(30)), in_overload: Some(Duration::from_secs(1)) };
 
@@ -77,9 +75,21 @@ impl Run {
     }
 }
 
-/// `load` is in percent of the capacity, by time, and `delay_ms` is what a result takes without a queue.
+#[derive(Clone, Copy)]
+struct Lines {
+    /// What a result takes without a queue.
+    delay_ms: u64,
+    /// They carry one part in so many of the capacity.
+    narrowing: u64,
+    /// Validators refuse while their queue is longer.
+    full_ms: u64,
+}
+
+const WHOLE: Lines = Lines { delay_ms: 1_000, narrowing: 1, full_ms: 600 };
+
+/// `load` is in percent of the capacity, by time.
 fn run(patience: Patience, delay_ms: u64, end: u64, load: impl Fn(u64) -> u64) -> Run {
-    run_with((0, |_| 0), patience, delay_ms, end, load)
+    run_with((0, |_| 0), patience, |_| Lines { delay_ms, ..WHOLE }, end, load)
 }
 
 /// A trade's second side is offered up to `most_apart_ms` after its first. One more member has as many trades as
@@ -87,7 +97,7 @@ fn run(patience: Patience, delay_ms: u64, end: u64, load: impl Fn(u64) -> u64) -
 fn run_with(
     (most_apart_ms, newcomer): (u64, fn(u64) -> u64),
     patience: Patience,
-    delay_ms: u64,
+    lines: impl Fn(u64) -> Lines,
     end: u64,
     load: impl Fn(u64) -> u64,
 ) -> Run {
@@ -97,6 +107,7 @@ fn run_with(
     let mut second_sides = BTreeMap::new();
     let work = work_of(offer(0, 1, 0, 0).as_ref());
     for now in (0..end).step_by(STEP_MS as usize) {
+        let Lines { delay_ms, narrowing, full_ms } = lines(now);
         for trade in trades.by_ref().take((CAPACITY * load(now) / 200) as usize) {
             let [one, other, apart, ..] = Digest::of("draw", &trade).0.map(u64::from);
             let (one, apart_ms) = (one % MEMBERS, apart * most_apart_ms / 256);
@@ -134,8 +145,8 @@ fn run_with(
             while line.room(flow.window(false, now), now) > 0
                 && let Some(Waiting { item, .. }) = line.pop()
             {
-                free_at = free_at.max(now * CAPACITY) + STEP_MS;
-                if free_at / CAPACITY > now + FULL_MS {
+                free_at = free_at.max(now * CAPACITY) + narrowing * STEP_MS;
+                if free_at / CAPACITY > now + full_ms {
                     let validator = (free_at / STEP_MS % 3) as usize;
                     let attempt = Attempt { validator, role: Role::Lead, began: now, taken: false };
                     flow.refused(attempt, 1, now);
@@ -153,7 +164,7 @@ fn run_with(
 fn in_a_lasting_overload_both_sides_of_a_trade_are_signed_or_neither_and_soon() {
     let load = |now| if (10_000..50_000).contains(&now) { 500 } else { 80 };
     for most_apart_ms in [0, 2_000] {
-        let run = run_with((most_apart_ms, |_| 0), HURRIED, 1_000, 70_000, load);
+        let run = run_with((most_apart_ms, |_| 0), HURRIED, |_| WHOLE, 70_000, load);
         assert!(run.settled(25_000..50_000) > 0.96, "{}", run.settled(25_000..50_000));
         assert!(run.longest_wait_ms(25_000..50_000) < 3_000);
         assert!((10_000..60_000).contains(&run.turned_back[0]));
@@ -170,9 +181,37 @@ fn a_member_whose_own_load_stays_up_signs_all_again_once_the_others_have_gone() 
         _ => 999 * u64::from(now % 4_000 == 0),
     };
     let load = |now| if (10_000..50_000).contains(&now) { 500 } else { 50 };
-    let last = |newcomer| run_with((0, newcomer), HURRIED, 1_000, 120_000, load).turned_back.pop();
+    let last =
+        |newcomer| run_with((0, newcomer), HURRIED, |_| WHOLE, 120_000, load).turned_back.pop();
     let ends = [steady, in_lumps].map(|newcomer| last(newcomer).unwrap());
     assert!(ends[0] < 70_000 && ends[1] < 100_000, "{ends:?}");
+}
+
+/// A steady load, on lines that are `narrow` from the tenth second until `end`.
+fn run_on(narrow: Lines, end: u64) -> Run {
+    let lines = |now| if (10_000..end).contains(&now) { narrow } else { WHOLE };
+    run_with((2_000, |_| 0), HURRIED, lines, end + 30_000, |_| 70)
+}
+
+#[test]
+fn members_sign_all_again_soon_after_narrow_lines_are_whole_however_long_that_took() {
+    for end in [40_000, 130_000] {
+        let run = run_on(Lines { delay_ms: 2_500, narrowing: 8, full_ms: 0 }, end);
+        let last = *run.turned_back.last().unwrap();
+        assert!((end..end + 10_000).contains(&last), "{last}");
+    }
+}
+
+#[test]
+fn a_lull_on_lines_that_stay_narrow_is_not_taken_for_the_end() {
+    let run = run_on(Lines { narrowing: 8, ..WHOLE }, 130_000);
+    assert!(run.settled(70_000..130_000) > 0.95 / 8.0, "{}", run.settled(70_000..130_000));
+}
+
+#[test]
+fn results_that_are_always_late_do_not_bring_the_pace_to_nothing() {
+    let run = run_on(Lines { delay_ms: 3_500, narrowing: 8, full_ms: 0 }, 130_000);
+    assert!(run.settled(115_000..130_000) > 0.3 / 8.0, "{}", run.settled(115_000..130_000));
 }
 
 #[test]
