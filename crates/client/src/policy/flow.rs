@@ -71,7 +71,8 @@ pub struct Window {
     pub usual_rate: f64,
     /// How much sooner the latest results have come than they must. Below zero, the member should sign less.
     pub spare_ms: f64,
-    /// How long ago the last result came.
+    /// How long ago the first result came, and the last.
+    pub running_ms: u64,
     pub silence_ms: u64,
     /// How long ago a validator last refused, if others bore that out.
     pub unrefused_ms: u64,
@@ -122,6 +123,7 @@ pub struct Flow {
     /// What such a sum is for one unit of work a millisecond.
     memory_ms: f64,
     delays: Delays,
+    first_result: Option<u64>,
     last_result: Option<u64>,
     chain: Chain,
     refusals: Refusals,
@@ -151,6 +153,7 @@ impl Flow {
     pub fn certified(&mut self, arrival: Arrival, now: u64) {
         let Arrival { work, gross_work, took_ms, age_ms, chain_work } = arrival;
         self.follow(now);
+        self.first_result.get_or_insert(now);
         self.last_result = Some(now);
         self.results += work as f64;
         self.gross += gross_work as f64;
@@ -200,6 +203,7 @@ impl Flow {
             rate,
             usual_rate: part * self.chain.best_rate() * net,
             spare_ms: span_ms + QUEUE_MS - self.delays.took_ms.max(owed_ms as f64),
+            running_ms: since(self.first_result, now),
             silence_ms: now - last_result,
             took_ms: self.delays.took_ms,
             is_kept: now < self.kept_until,

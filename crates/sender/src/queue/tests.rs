@@ -238,6 +238,29 @@ fn a_load_that_can_just_be_carried_has_time_to_work_off_a_delay() {
     assert_eq!(run(HURRIED, 1_000, 40_000, load).turned_back.len(), 0);
 }
 
+/// One member has a side in over four trades of ten.
+fn run_with_a_heavy_member(lines: impl Fn(u64) -> Lines, percent: u64) -> Run {
+    run_with((2_000, |_| 9), HURRIED, lines, 60_000, |_| percent - 45)
+}
+
+#[test]
+fn a_cold_start_is_waited_out() {
+    let lines = |now| Lines { narrowing: if now < 5_000 { 2 } else { 1 }, ..WHOLE };
+    assert_eq!(run_with_a_heavy_member(lines, 90).turned_back.len(), 0);
+}
+
+#[test]
+fn a_slight_excess_that_all_falls_to_one_member_is_waited_out_for_longer() {
+    assert_eq!(run_with_a_heavy_member(|_| WHOLE, 105).turned_back.len(), 0);
+}
+
+#[test]
+fn a_member_that_starts_in_an_overload_rations_once_its_cold_start_is_over() {
+    let run = run_with_a_heavy_member(|_| WHOLE, 500);
+    assert!(run.turned_back[0] < 15_000, "{}", run.turned_back[0]);
+    assert!(run.longest_wait_ms(25_000..50_000) < 3_000, "{}", run.longest_wait_ms(25_000..50_000));
+}
+
 #[test]
 fn without_a_patience_all_waits_unsigned_and_nothing_is_turned_back() {
     let run = run(Patience::default(), 1_000, 60_000, |now| if now < 25_000 { 200 } else { 0 });

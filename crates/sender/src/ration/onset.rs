@@ -12,14 +12,16 @@ const NEAR_PEAK: f64 = 0.95;
 const FRESH_MS: u64 = 250;
 /// And it must have grown by so long a time's offers, which at twice the load takes twice as long. A load that can just
 /// be carried has the second time to work off a delay.
-const GROWTH_MS: f64 = 1_500.0;
+const GROWTH_MS: f64 = 3_000.0;
 const STANDING_MS: u64 = 20_000;
+/// A client takes about so long to find out what the lines carry. What piles up meanwhile is not counted as growth.
+const COLD_MS: u64 = 10_000;
 
 #[derive(Default)]
 pub(super) struct Onset {
     /// All that has had no result, at each time since entries began to wait.
     backlogs: VecDeque<(u64, f64)>,
-    /// The first of those.
+    /// The first of those since the client's cold start.
     first: Option<f64>,
     /// Since when entries have waited for longer than the patience.
     overdue: Option<u64>,
@@ -51,6 +53,9 @@ impl Onset {
         }
         let peak = self.backlogs.iter().map(|&(_, all)| all).fold(0.0, f64::max);
         let has_not_shrunk = self.backlogs[0].0 + LASTING_MS <= now && all >= NEAR_PEAK * peak;
+        if window.running_ms < COLD_MS {
+            self.first = None;
+        }
         let has_grown = is_known || all - *self.first.get_or_insert(all) >= GROWTH_MS * offered;
         has_not_shrunk && self.overdue.is_some_and(|since| has_grown || now >= since + STANDING_MS)
     }
