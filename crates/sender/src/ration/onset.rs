@@ -53,10 +53,30 @@ impl Onset {
         }
         let peak = self.backlogs.iter().map(|&(_, all)| all).fold(0.0, f64::max);
         let has_not_shrunk = self.backlogs[0].0 + LASTING_MS <= now && all >= NEAR_PEAK * peak;
-        if window.running_ms < COLD_MS {
-            self.first = None;
-        }
-        let has_grown = is_known || all - *self.first.get_or_insert(all) >= GROWTH_MS * offered;
+        // A burst from before the window came into force is not among the offers, so those can be nothing.
+        let has_grown = is_known
+            || window.running_ms >= COLD_MS
+                && all - *self.first.get_or_insert(all) > GROWTH_MS * offered;
         has_not_shrunk && self.overdue.is_some_and(|since| has_grown || now >= since + STANDING_MS)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyrun_client::policy::{Arrival, Flow};
+
+    use super::*;
+
+    #[test]
+    fn a_backlog_that_only_stands_has_not_grown_though_nothing_is_offered() {
+        let (mut onset, mut flow) = (Onset::default(), Flow::default());
+        let lasting = (100..30_000).step_by(100).find(|&now| {
+            let (work, chain_work) = (1_000, 10 * now);
+            let arrival = Arrival { work, gross_work: work, took_ms: 900, age_ms: 500, chain_work };
+            flow.certified(arrival, now);
+            let backlog = Backlog { work: 1_000_000, longest_wait_ms: now };
+            onset.is_lasting((flow.window(true, now).unwrap(), backlog), (0.0, false), 1_000, now)
+        });
+        assert_eq!(lasting, Some(1_100 + STANDING_MS));
     }
 }
