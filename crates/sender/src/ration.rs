@@ -44,6 +44,8 @@ const LEAST_PACE: f64 = 0.25;
 /// pace then doubles in the second time, up to what was usual before the overload.
 const UNREFUSED_MS: u64 = 2_000;
 const REGAINING_MS: f64 = 1_000.0;
+/// Validators still refuse for some seconds after a congestion, so with this much to spare refusals do not count.
+const VERY_EARLY_S: f64 = 0.8;
 /// After so long of early results, the overload may be over. The pace then doubles in the second time, whatever was usual.
 const CALM_MS: f64 = 6_000.0;
 const DOUBLING_MS: f64 = 2_000.0;
@@ -226,7 +228,8 @@ impl Ration {
             self.pace += (window.rate - self.pace) * (passed_ms / PACE_MS).min(1.0);
         }
         self.usual_rate = self.usual_rate.max(window.usual_rate);
-        if spare_s >= AT_EASE_S && window.unrefused_ms >= UNREFUSED_MS {
+        let early_s = if window.unrefused_ms < UNREFUSED_MS { VERY_EARLY_S } else { AT_EASE_S };
+        if spare_s >= early_s {
             let doubled = self.pace * (passed_ms / REGAINING_MS).exp2();
             self.pace = self.pace.max(doubled.min(self.usual_rate));
         }

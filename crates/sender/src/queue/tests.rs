@@ -203,6 +203,17 @@ fn members_sign_all_again_soon_after_narrow_lines_are_whole_however_long_that_to
 }
 
 #[test]
+fn refusals_that_outlast_narrow_lines_do_not_hold_the_pace_down() {
+    let lines = |now| match now {
+        10_000..40_000 => Lines { delay_ms: 2_500, narrowing: 8, full_ms: 0 },
+        40_000..55_000 => Lines { full_ms: 0, ..WHOLE },
+        _ => WHOLE,
+    };
+    let run = run_with((2_000, |_| 0), HURRIED, lines, 55_000, |_| 70);
+    assert!(run.settled(50_000..55_000) > 0.6, "{}", run.settled(50_000..55_000));
+}
+
+#[test]
 fn a_lull_on_lines_that_stay_narrow_is_not_taken_for_the_end() {
     let run = run_on(Lines { narrowing: 8, ..WHOLE }, 130_000);
     assert!(run.settled(70_000..130_000) > 0.95 / 8.0, "{}", run.settled(70_000..130_000));
