@@ -1,6 +1,6 @@
 # K17h: members go on turning work back for 20 s after narrow lines are whole again
 
-State: open
+State: open, in part
 
 **Who found it.** The authors, with [the scenarios of release 0.5.0](../all-scenarios.md#release-050).
 
@@ -10,12 +10,15 @@ The rate had not come back when the load ended, 25 s after the fault. Members th
 `narrow-curve --seed 3496102636` shows more of it, although no limit there asks. At nine times what the lines carry, members turned back nearly everything, and some seconds had fewer than 10 results. Fourteen seconds after the lines were whole,
 about 1,000 of 20,000 a second were certified, in both of two runs. In `backlog --heeding --seed 1082726976`, members turned back about 3% for 14 s after execution was fast again.
 
-**Cause.** This is read from [`ration.rs`](../../crates/sender/src/ration.rs), and has not been traced. A member with a patience for overloads signs at a pace that follows its own results, so what it does not sign lowers the pace further, without a floor.
-It tries its usual rate again only when its own load falls. If capacity returns under a steady load, the pace rises by about a tenth each second. It begins to double only after 5 s without a refusal and a further 6 s of early results.
-[The design](../steady-shares.md#what-was-decided) was tuned on overloads that end because the load falls.
+**Cause.** A member with a patience for overloads signs at a [pace](../../crates/sender/src/ration.rs) that follows its own results, so what it did not sign lowered the pace further, without a floor.
+It tried its usual rate again only when its own load fell. If capacity returned under a steady load, the pace rose by about a tenth each second. It began to double only after 5 s without a refusal and a further 6 s of early results.
 
-**What might mend it.** The pace could have a floor, and could go to the usual rate once results are early. Neither has been tried. Shorter waits before the doubling were tried on the model, and mistook lulls for the end of an overload.
+**What has changed.** The pace has a floor. While results are early it doubles each second, up to what was usual before the overload. In `narrow-uplink --heeding`, three quarters of the load are certified again 12 to 14 s after the uplinks are whole.
+[The journal](../steady-shares.md#when-capacity-returns) has the figures, and what else was tried.
+
+**What is left.** Members still turn something back for 16 to 18 s, where the scenario allows 10. For the first 8 s the rate does not rise at all, which has not been traced. While the lines are narrow, the rate still falls to about 3,000 a second.
+`narrow-curve` has not been run again.
 
 **What to do.** Nothing is lost, since what is turned back was never signed. A caller without `overload_patience` does not use this pace.
 
-**Test.** None in CI. `narrow-uplink --heeding` shows it at its full size.
+**Test.** In [the queue's tests](../../crates/sender/src/queue/tests.rs), `members_sign_all_again_soon_after_narrow_lines_are_whole_however_long_that_took` and the three after it. What is left shows only in `narrow-uplink --heeding` at its full size.
