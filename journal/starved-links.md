@@ -36,11 +36,14 @@ But it was sent 1.5 times the usual number of packets, and **the model does not 
 
 ## The two rules
 
-1. A peer is unheard when nothing of it has been *read* for 1.25 s.
+1. A peer is unheard when nothing of it has come for 1.25 s, and nothing of it has been *read* for 150 ms.
 2. While every packet that the thread reads has waited over 300 ms, each inspection tries only one peer again, which makes 20 a second. A peer's first attempt never waits.
    It goes by the least wait, since a flooder can make its own packets wait as long as it likes.
 
 Neither changes a byte on the wire, and both act at the slow validator alone.
+
+**The first rule at first asked for 1.25 s without a read, and the figures on this page are of that form.** [The attack on it](attacks-0.5.md) found a cost: packets that had waited through a pause counted as news, so a peer that had moved meanwhile was dialled 1.25 s late.
+Recovery from that took 5.2 s where it had taken 3.9. The model's tests, among 40 validators, pass with either form.
 
 ### On real sockets
 

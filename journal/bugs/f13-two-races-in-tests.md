@@ -9,11 +9,13 @@ In six runs, 10 of 21 downloads were overtaken by the replay.
 
 Validators declare the next version a moment after their start, and the ledger rightly refuses the raise until all have. The manual says to wait for that, and the tests of files and folders did not.
 
-**Fix.** The small run has the 200,000 accounts of the full one, so that each source gets chunks of its own, and the victim executes slowly around its second and third loss. The liar also flips one bit in a third of the pieces. All three losses and all expectations are as they were.
+**Fix.** The small `lying-servers` runs as before, with all its checks, but the demand that a lie be caught has moved to a new scenario. In `slow-replay` each source gets chunks of its own, out of 200,000 accounts, and the victim executes slowly around its second and third loss.
+The liar also flips one bit in a third of the pieces. No run is sure to meet false history, as none was before.
 The tests wait until all are ready, in `raise_the_protocol`.
 
 | Option | Why not |
 |---|---|
 | A slow executor for the whole run | The victim then took snapshot after snapshot, and only four of eight runs caught false history |
+| Change the small `lying-servers` itself | It then met false history in fewer than half of its runs, and no other small run does |
 | A slow executor around the second loss only | One of 20 runs caught no lie |
 | Let peers prune, so that only a snapshot helps (on paper) | The lab's checker must then keep up with them, which has [failed by chance](f4-tests-that-failed-by-chance.md) too |
