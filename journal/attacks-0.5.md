@@ -57,3 +57,38 @@ These attack the fix of [RE15](bugs/re15-restart-in-a-long-stall.md), once each,
 - **`lying-servers` replaced nothing,** and `bender-restarts` is unchanged. The lab still counts the validator that loses its disk as honest. But `.ci/scenarios` is content with any false answer that is caught.
   Our small run caught three false pages of history and no false part of a snapshot, so the gate can pass without trying a lying source of snapshots.
 - Our one run of it at full size caught 5 false parts and 15 false pages, and had no violation. **It missed `certified_share`,** since 142 of 150,000 were refused. The machine's load was near 90 on 32 cores and the chain once stood still for 5.8 s, which we take for the cause.
+
+## The last changes to links, lines and the pace
+
+These attack [the two rules for a starved thread](starved-links.md), the rule for a line that has grown, and a member's pace in an overload. The old code is that of 624eaafd, and the scripts are in [`experiments/late-attacks`](../experiments/late-attacks).
+**Nothing was lost, paid twice or answered wrongly.** The runs shared eight cores, which were mostly full, so only times that were taken side by side can be compared. Seeds are 249875644 unless the text says otherwise.
+
+**The first rule for links delayed recovery from a short pause in which addresses change.** Packets that had waited through the pause were read when it ended, so their peer counted as heard, and was not dialled for another 1.25 s.
+In `moved-in-a-pause.toml` all four validators pause, and two get new addresses. In one validator's logs, those links were up 0.8 to 1.0 s after a pause of 3 s before the rule, and 2.0 to 2.1 s with it. Bold misses P4.
+
+| Recovery in seconds, after pauses of 2, 3 and 4.5 s | Old | New |
+|---|---|---|
+| Seed 249875644 | 4.2, 3.9, 3.3 | **6.0, 7.0,** 4.6 |
+| Seed 249875645 | **5.02,** 3.1, 2.7 | **5.6,** 4.9, 3.4 |
+| Seed 249875646 | 3.2, **5.3,** 4.1 | 4.4, **5.6,** 4.97 |
+| No address changes | 1.6, 4.3, 4.6 | 1.6, 4.4, 4.5 |
+
+Since 11c6cb1f a peer is dialled 150 ms after its old packets have been read. With the same three seeds, on less crowded cores, the mean was 3.0 s against the old code's 2.8, and the worst was 3.6 s for both.
+The links were up after 0.8 to 0.9 s. `stops` and `stutter` were clean again with the seed 249875647.
+
+| Other attacks, before that fix | Result |
+|---|---|
+| `stops -n 7`: pauses of f+1 while others restart | Clean, also by a second checker |
+| `stutter -n 16`: f+1 get 4% of the time while all others restart | Clean by the rules of safety and the second checker. Commits resumed within 1.3 s |
+| `weather -n 7`, `partitions` and `narrow`, from `tests/outside/run --seed 249875644` | Clean |
+| `beside -n 7`: three run 0.4.1, through pauses, power cuts, loss and partitions | The second checker found all 10,279 confirmed envelopes in place. The first objected to four envelopes in block 1, which we take for the four new validators' declarations of protocol 3. **It also counted 60 late answers and calls of up to 6 s,** on cores that were 90% busy. We have no control for that |
+| 40,000 and 200,000 handshake packets a second at a validator of 100 without links | Old and new both dialled 186 times a second, and had six new peers' links within 1.2 s. So this flood never brought the second rule into force |
+| 14 small runs of narrow lines and overloads, seed 1 | 13 passed. **`lines-overload` had 483 expired,** while the machine's load was 95 and the emulator up to 277 ms late. Three pairs of old and new on less crowded cores all passed |
+| `shrunk`, and `loss-twice --liars link-abuser --rate 2000`, at that load | No violation, but **recovery took 7.6 and 5.5 s** |
+
+Reading the pace's onset found that a cold client took a standing burst for a growing backlog if it had counted no offers. That was fixed before these runs. No existing test was loosened, and `.ci/run` drops no check, although a small machine now tests a build without LTO.
+
+**The new small form of `lying-servers` tried other lies than the old.** Its rules and limits were the same. Eight runs of eight caught a false part of a snapshot, but only three caught false history, which no other small run tries.
+So the old form is back, and the new one is `slow-replay`, which caught a false part in both of our runs. CI demands a caught lie of `slow-replay` alone, so it can still pass without meeting false history.
+
+We did not try a restart of 100, a flood among 300, a flood behind a firewall that admits one port, or the SDKs with the new pace. The pace's last rule, for very early results, had ten small runs, which passed, and none at full size.
