@@ -197,3 +197,23 @@ These are the cases behind the [known issues](../docs/start/known-issues.md) K14
   While lines are full they can hold up an honest validator's lane by 5 s.
 - Liars who ask for history share the [budget for it](../crates/store/README.md#what-peers-are-sent) with those who catch up. A large snapshot then takes minutes, and on a chain
   far busier than 40,000 transactions a second a validator may not catch up until its peers raise the budget.
+
+## The last fixes of recovery
+
+These compare 624eaafd with c5db5ad7, which adds the changes to [starved links](starved-links.md), [a line that has grown](grown-line.md) and [the pace](steady-shares.md). They took turns for three rounds, and no run had a violation.
+`restart-all` had the whole machine. The others ran side by side, `bad-day` on 16 cores and the rest on 8 each. The rounds were held for 19, 28 and 5 s at the old commit, and for 6, 3 and 6 s at the new one, which favours the new.
+
+| | 624eaafd | c5db5ad7 |
+|---|---|---|
+| `restart-all --validators 100`: seeds | 2625256813; 2462576016; 2620937394 | 1379453923; 3653340163; 3690648852 |
+| The slower recovery | 4,636; 3,793; 3,746 | 3,579; 3,498; 4,147 |
+| `bad-day --seed 2388414577`: the slowest recovery | **6,462; 7,684; 7,275** | **5,747; 5,078; 5,384** |
+| Its p99 in the calms | **infinite** in all | Under 2,000 in all |
+| `narrow-curve`: seeds | 3383819123; 1084843222; 1188062950 | 3988114487; 1902626321; 931359674 |
+| Its limits | met; **missed; missed** | All met |
+| `lines-overload`: seeds | 3390989824; 456081927; 2999486363 | 730381441; 1713320; 2887325807 |
+| Turned back at the usual load | **1.1%; 18%; 10%** | **2.1%;** none; none |
+| The p99 at that load | **5,920; 5,696; 5,472** | **7,136; 5,952; 4,736** |
+| Its limits | met; **missed;** met | met; met; **missed** |
+
+So `bad-day` is back about 2 s sooner, and still misses its 5 s. The new commit's miss in `lines-overload` is the worst of the six: 4,646 trades a second afterwards, where the limit is 6,000. We have not traced it.

@@ -4,7 +4,7 @@
 Admissions doubled each second, so we blamed admission's window. **That guess was wrong.**
 
 **The answer.** A validator stops taking its line for full once its links may send 32 times what they were slowed to, and have no queue. [The core's page](../crates/consensus/README.md#3-what-one-lane-can-cost-the-others-is-bounded) has the rule.
-Admission is as it was. The gain is about a second at most, and **`bad-day` and `shrunk` still miss their 5 s.**
+Admission is as it was. With the other last fixes, `bad-day` is back [about 2 s sooner](figures-0.5.md#the-last-fixes-of-recovery), and **`bad-day` and `shrunk` still miss their 5 s.**
 
 ## What the traces showed
 
